@@ -22,9 +22,29 @@ record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxie
         return new ClusterLayout(spec, manifest.nodes(), Set.of());
     }
 
+    /** Adds the publishers to a layout with row reuse from a release that had none. */
+    static void addMissingPublishers(Path directory) {
+        if (!read(directory).lacksPublishers()) {
+            return;
+        }
+        ClusterDirectory files = new ClusterDirectory(directory);
+        FileLocks.runLocked(files.getStateDirectory().resolve("nodes.lock"), () -> {
+            ClusterLayout layout = read(directory);
+            if (layout.lacksPublishers()) {
+                try (PortAllocator ports = new PortAllocator()) {
+                    files.writeManifest(layout.spec, layout.replaceNodes(NodeRole.PUBLISHER, layout.spec, ports).nodes);
+                }
+            }
+        });
+    }
+
+    private boolean lacksPublishers() {
+        return getNodes(NodeRole.PUBLISHER).size() < spec.countPublishers();
+    }
+
     static ClusterLayout allocatePorts(ClusterSpec spec, Set<ProxiedLink> proxiedLinks, PortAllocator ports) {
         List<Node> nodes = new ArrayList<>();
-        for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.FEATURE_STORE, NodeRole.ROOT)) {
+        for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.FEATURE_STORE, NodeRole.PUBLISHER, NodeRole.ROOT)) {
             spec.listNodeIds(role).forEach(id -> nodes.add(allocateNode(id, role, null, ports::allocatePort)));
         }
         for (String partition : spec.listPartitions()) {
@@ -34,16 +54,16 @@ record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxie
         return new ClusterLayout(spec, List.copyOf(nodes), Set.copyOf(proxiedLinks));
     }
 
-    /** Returns the layout with {@code newSpec}, and new nodes for its feature store. */
-    ClusterLayout replaceStore(ClusterSpec newSpec, PortAllocator ports) {
+    /** Returns the layout with {@code newSpec}, and new nodes for {@code role}. */
+    ClusterLayout replaceNodes(NodeRole role, ClusterSpec newSpec, PortAllocator ports) {
         List<Node> newNodes = new ArrayList<>(nodes);
-        newNodes.removeAll(getNodes(NodeRole.FEATURE_STORE));
+        newNodes.removeAll(getNodes(role));
         // The ports of a stopped cluster are free, but taken.
         Iterator<Integer> unusedPorts = Stream.generate(ports::allocatePort)
                 .filter(port -> nodes.stream().noneMatch(node -> node.ports().contains(port)))
                 .iterator();
-        for (String id : newSpec.listNodeIds(NodeRole.FEATURE_STORE)) {
-            newNodes.add(allocateNode(id, NodeRole.FEATURE_STORE, null, unusedPorts::next));
+        for (String id : newSpec.listNodeIds(role)) {
+            newNodes.add(allocateNode(id, role, null, unusedPorts::next));
         }
         return new ClusterLayout(newSpec, List.copyOf(newNodes), proxiedLinks);
     }
@@ -51,7 +71,7 @@ record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxie
     private static Node allocateNode(String id, NodeRole role, @Nullable String partition, Supplier<Integer> ports) {
         int portCount = switch (role) {
             case ROOT -> 1;
-            case LEAF -> 2;
+            case LEAF, PUBLISHER -> 2;
             case FEATURE_STORE -> 3;
             case REGISTRY -> 4;
         };

@@ -1,6 +1,9 @@
 package io.trimfan.launcher;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
@@ -9,11 +12,14 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a local cluster consists of.
  *
+ * @param publisherCount null for the default of {@link #countPublishers}
  * @param arguments further command-line arguments by role, which override the launcher's
  * @param detached whether the nodes may outlive this JVM; if not, the kernel kills them when it dies
  */
@@ -23,6 +29,7 @@ public record ClusterSpec(
         int partitionCount,
         int replicaCount,
         int rootCount,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer publisherCount,
         StoreSpec featureStore,
         int cacheMegabytes,
         Security security,
@@ -30,6 +37,9 @@ public record ClusterSpec(
         boolean detached) {
     private static final int REGISTRY_MEMBER_COUNT = 3;
     private static final int MAX_NODE_COUNT = 2000;
+    private static final int DEFAULT_PUBLISHER_COUNT = 2;
+    private static final int MAX_PUBLISHER_COUNT = 16;
+    private static final String ROW_REUSE_PREFIX = "--row-reuse=";
 
     /** How the links are protected. The launcher generates the tokens and a self-signed certificate. */
     public enum Security {
@@ -45,6 +55,10 @@ public record ClusterSpec(
         checkCount("replica", replicaCount);
         checkCount("leaf", partitionCount * replicaCount);
         checkCount("root", rootCount);
+        if (publisherCount != null && (publisherCount < 0 || publisherCount > MAX_PUBLISHER_COUNT)) {
+            throw TrimfanException.invalidArgument(
+                    "the publisher count is %d, expected 0 to %d", publisherCount, MAX_PUBLISHER_COUNT);
+        }
         if (cacheMegabytes < 0) {
             throw TrimfanException.invalidArgument("the cache size is %d MB, expected at least 0", cacheMegabytes);
         }
@@ -68,12 +82,28 @@ public record ClusterSpec(
             case REGISTRY -> generateNames("registry-", 1, REGISTRY_MEMBER_COUNT);
             case FEATURE_STORE ->
                 generateNames("store-", 1, featureStore instanceof StoreSpec.Replicated store ? store.countNodes() : 0);
+            case PUBLISHER -> generateNames("publisher-", 1, countPublishers());
             case LEAF ->
                 listPartitions().stream()
                         .flatMap(partition -> listLeafIds(partition).stream())
                         .toList();
             case ROOT -> generateNames("r", 0, rootCount);
         };
+    }
+
+    /** By default, a cluster whose roots reuse rows has an active publisher and a standby. On loopback, {@code auto} means off. */
+    public int countPublishers() {
+        boolean reusesRows = findRowReuseArgument()
+                .filter((ROW_REUSE_PREFIX + "on")::equalsIgnoreCase)
+                .isPresent();
+        return requireNonNullElse(publisherCount, reusesRows ? DEFAULT_PUBLISHER_COUNT : 0);
+    }
+
+    /** Returns the roots' last {@code --row-reuse} argument. */
+    Optional<String> findRowReuseArgument() {
+        return arguments.getOrDefault(NodeRole.ROOT, List.of()).reversed().stream()
+                .filter(argument -> argument.startsWith(ROW_REUSE_PREFIX))
+                .findFirst();
     }
 
     /** Returns the IDs of each store shard's voters. */
@@ -90,6 +120,7 @@ public record ClusterSpec(
                 partitionCount,
                 replicaCount,
                 rootCount,
+                publisherCount,
                 featureStore,
                 cacheMegabytes,
                 security,
@@ -116,6 +147,7 @@ public record ClusterSpec(
         private final Map<NodeRole, List<String>> arguments = new EnumMap<>(NodeRole.class);
         private int replicaCount = 2;
         private int rootCount = 1;
+        private @Nullable Integer publisherCount;
         private StoreSpec featureStore = new StoreSpec.Sqlite();
         private int cacheMegabytes = 256;
         private Security security = Security.NONE;
@@ -135,6 +167,12 @@ public record ClusterSpec(
         @CanIgnoreReturnValue
         public Builder rootCount(int rootCount) {
             this.rootCount = rootCount;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder publisherCount(@Nullable Integer publisherCount) {
+            this.publisherCount = publisherCount;
             return this;
         }
 
@@ -174,6 +212,7 @@ public record ClusterSpec(
                     partitionCount,
                     replicaCount,
                     rootCount,
+                    publisherCount,
                     featureStore,
                     cacheMegabytes,
                     security,

@@ -22,12 +22,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -57,6 +59,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, NodeProcess> processes;
     private final Supplier<HttpClient> httpClient =
             Suppliers.memoize(() -> getClusterFile().createHttpClient());
+    private final Map<String, Instant> readyTimeById = new ConcurrentHashMap<>();
     private volatile boolean isNew;
     private volatile boolean isOwned;
     private volatile boolean isClosed;
@@ -107,6 +110,11 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(layout, new PortAllocator(), false);
     }
 
+    /** Adds the nodes that the release which created the cluster in {@code directory} did not have. */
+    public static void upgradeLayout(Path directory) {
+        ClusterLayout.addMissingPublishers(directory);
+    }
+
     public static boolean existsIn(Path directory) {
         return new ClusterDirectory(directory).hasManifest();
     }
@@ -116,6 +124,11 @@ public final class LocalCluster implements AutoCloseable {
      * cluster was already running or another start has begun. A failed first start also frees the directory for another attempt.
      */
     public void startAllNodes() {
+        startAllNodes(() -> {});
+    }
+
+    /** Like {@link #startAllNodes()}, and runs {@code storeLoader} while only the registry and the store have been started. */
+    public void startAllNodes(Runnable storeLoader) {
         StartClaim ownClaim = StartClaim.acquire(directory);
         claim = ownClaim;
         if (!isOwned && processes.values().stream().noneMatch(NodeProcess::isRunning)) {
@@ -131,6 +144,8 @@ public final class LocalCluster implements AutoCloseable {
                 createPartitions();
             }
             forEachNode(node -> waitUntilReady(node.id()), NodeRole.FEATURE_STORE);
+            storeLoader.run();
+            startRoles(NodeRole.PUBLISHER);
             if (!isFirstStart) {
                 // Leaves load their models first, so that a ready root can answer for every partition.
                 startRoles(NodeRole.LEAF);
@@ -164,6 +179,7 @@ public final class LocalCluster implements AutoCloseable {
                     try {
                         launchNode(node.id());
                         waitUntilReady(node.id());
+                        readyTimeById.put(node.id(), Instant.now());
                     } finally {
                         permits.release();
                     }
@@ -246,6 +262,7 @@ public final class LocalCluster implements AutoCloseable {
     public void stop() {
         forEachNode(node -> stopNode(node.id()), NodeRole.ROOT);
         forEachNode(node -> stopNode(node.id()), NodeRole.LEAF);
+        forEachNode(node -> stopNode(node.id()), NodeRole.PUBLISHER);
         forEachNode(node -> stopNode(node.id()), NodeRole.REGISTRY, NodeRole.FEATURE_STORE);
     }
 
@@ -310,6 +327,11 @@ public final class LocalCluster implements AutoCloseable {
 
     public Optional<Long> findPid(String id) {
         return getProcess(id).findPid();
+    }
+
+    /** Returns when {@link #startAllNodes} found a publisher, leaf or root ready. */
+    public Instant getReadyTime(String id) {
+        return Objects.requireNonNull(readyTimeById.get(id), id);
     }
 
     public boolean isRunning(String id) {

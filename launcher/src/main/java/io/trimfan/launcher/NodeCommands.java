@@ -18,6 +18,8 @@ final class NodeCommands {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int MAX_LEAF_THREADS = 2;
     private static final int MAX_ROW_CACHE_MEGABYTES = 1024;
+    private static final int MAX_TABLE_MEGABYTES = 8192;
+    private static final int MAX_PUBLISHER_THREADS = 8;
     private static final int MAX_ROOT_THREADS = 12;
     private static final int MAX_STORE_CORES = 4;
     private static final int ROOT_BASE_HEAP_MEGABYTES = 1024;
@@ -48,6 +50,7 @@ final class NodeCommands {
             List<String> command = switch (node.role()) {
                 case REGISTRY -> prepareRegistryCommand(node);
                 case FEATURE_STORE -> createStoreCommand(node);
+                case PUBLISHER -> createPublisherCommand(node);
                 case LEAF -> createLeafCommand(node);
                 case ROOT -> createRootCommand(node);
             };
@@ -66,7 +69,8 @@ final class NodeCommands {
                 .add("--partition", leaf.partition())
                 .add("--admin-port", leaf.adminAddress().getPort())
                 .add("--row-cache-megabytes", getRowCacheMegabytes())
-                .addAll(getRootRowReuseArguments());
+                // A leaf's start depends on whether the roots reuse rows.
+                .addAll(spec.findRowReuseArgument().stream().toList());
         // Otherwise each leaf sizes its compiler threads, thread pools and buffer arenas for the whole machine.
         return createJavaCommand(leaf, List.of("-XX:ActiveProcessorCount=" + MAX_LEAF_THREADS), arguments);
     }
@@ -75,17 +79,35 @@ final class NodeCommands {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     }
 
-    /** The leaves share half of the memory. By default, each would take a quarter. */
+    /**
+     * The leaves share half of the memory. By default, each would size itself for all of it. The limits of resident tables add up to
+     * more, because the largest model's table is about 1.5 times the mean.
+     */
     private long getRowCacheMegabytes() {
-        return Math.clamp(
-                getMemoryMegabytes() / 2 / spec.partitionCount() / spec.replicaCount(), 1, MAX_ROW_CACHE_MEGABYTES);
+        long shareMegabytes = getMemoryMegabytes() / 2 / spec.partitionCount() / spec.replicaCount();
+        return spec.countPublishers() == 0
+                ? Math.clamp(shareMegabytes, 1, MAX_ROW_CACHE_MEGABYTES)
+                : Math.clamp(Math.min(shareMegabytes * 3 / 2, getMemoryMegabytes() / 4), 1, MAX_TABLE_MEGABYTES);
     }
 
-    /** A leaf's warm-up depends on whether the roots reuse rows. */
-    private List<String> getRootRowReuseArguments() {
-        return spec.arguments().getOrDefault(NodeRole.ROOT, List.of()).stream()
-                .filter(argument -> argument.startsWith("--row-reuse="))
-                .toList();
+    private List<String> createPublisherCommand(Node publisher) {
+        List<Node> publishers = layout.getNodes(NodeRole.PUBLISHER);
+        int threadCount = Math.clamp(CORE_COUNT / 2 / publishers.size(), 1, MAX_PUBLISHER_THREADS);
+        Arguments arguments = createServerArguments(publisher, threadCount)
+                .add("--feature-store", createStoreUri(publisher.id()))
+                .add("--admin-port", publisher.adminAddress().getPort())
+                .add(
+                        "--peers",
+                        publishers.stream()
+                                .map(peer -> layout.getAdvertisedAddress(peer).toString())
+                                .collect(joining(",")));
+        // Together, the publishers may use half of the memory.
+        return createJavaCommand(
+                publisher,
+                List.of(
+                        "-XX:MaxRAMPercentage=" + 50 / publishers.size(),
+                        "-XX:ActiveProcessorCount=" + Math.min(CORE_COUNT, 2 * threadCount)),
+                arguments);
     }
 
     private List<String> createRootCommand(Node root) {
@@ -118,6 +140,8 @@ final class NodeCommands {
             throw ValkeyMigration.createNotMigratedError(spec.directory());
         }
         int index = nodes.indexOf(node);
+        // With publishers, the store serves few reads, and the leaves need the memory.
+        long cacheMegabytes = getMemoryMegabytes() / (spec.countPublishers() == 0 ? 4 : 16);
         Arguments arguments = new Arguments()
                 .add("--id", index + 1)
                 .add(
@@ -127,7 +151,7 @@ final class NodeCommands {
                                 .map(this::formatStoreMember)
                                 .collect(joining(",")))
                 .add("--data-directory", layout.getDirectory().getDataDirectory(node))
-                .add("--row-cache-megabytes", Math.max(2, getMemoryMegabytes() / 4 / nodes.size()))
+                .add("--row-cache-megabytes", Math.max(2, cacheMegabytes / nodes.size()))
                 .add("--host", Node.HOST)
                 .add("--credentials", layout.getSecrets().findCredentialsFile());
         if (index >= store.countVoters()) {

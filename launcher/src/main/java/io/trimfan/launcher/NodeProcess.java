@@ -21,7 +21,9 @@ import org.apache.commons.io.FileUtils;
 
 /** Controls the process of one node. Its only state is in files, so any launcher can control it. Thread-safe. */
 final class NodeProcess {
-    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    /** A publisher first reads every candidate, and a leaf loads its tables. */
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int LOG_TAIL_BYTES = 16_384;

@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum NodeRole {
     REGISTRY,
     FEATURE_STORE,
+    PUBLISHER,
     LEAF,
     ROOT;
 

@@ -62,8 +62,8 @@ public final class ValkeyMigration {
                 }
             }
             List<String> sourceUris = selectCompleteServers(urisByShard);
-            ClusterLayout layout =
-                    oldLayout.replaceStore(oldLayout.spec().copyWith(path, newStore, /* detached= */ false), ports);
+            ClusterLayout layout = oldLayout.replaceNodes(
+                    NodeRole.FEATURE_STORE, oldLayout.spec().copyWith(path, newStore, /* detached= */ false), ports);
             ClusterFile target = startEmptyStore(layout, servers);
             EntityCounts counts = StoreTransfer.copyStores(
                     sourceUris, Credentials.NONE, target.featureStore(), target.loadCredentials());

@@ -21,6 +21,43 @@ class NodeCommandsTest {
         assertThat(getLeafRowReuseArguments(spec)).endsWith("--row-reuse=off");
     }
 
+    @Test
+    void publishersFollowTheRootsRowReuseUnlessCounted(@TempDir Path directory) {
+        ClusterSpec.Builder spec = ClusterSpec.builder(directory, 1);
+        assertThat(spec.build().countPublishers()).isZero();
+        assertThat(spec.addArguments(NodeRole.ROOT, "--row-reuse=on").build().countPublishers())
+                .isEqualTo(2);
+        assertThat(spec.addArguments(NodeRole.ROOT, "--row-reuse=auto").build().countPublishers())
+                .isZero();
+        assertThat(spec.publisherCount(3).build().countPublishers()).isEqualTo(3);
+    }
+
+    @Test
+    void storedLayoutWithRowReuseGainsPublishersOnce(@TempDir Path directory) {
+        ClusterSpec spec = ClusterSpec.builder(directory, 1)
+                .addArguments(NodeRole.ROOT, "--row-reuse=on")
+                .detached(true)
+                .build();
+        Node leaf = new Node("p0-0", NodeRole.LEAF, "p0", List.of(1, 2));
+        ClusterDirectory files = new ClusterDirectory(directory);
+        files.createLayout(() -> files.writeManifest(spec, List.of(leaf)));
+        assertThat(directory.resolve("state/nodes.yaml")).content().doesNotContain("publisher_count");
+
+        LocalCluster.upgradeLayout(directory);
+        ClusterLayout layout = ClusterLayout.read(directory);
+        LocalCluster.upgradeLayout(directory);
+
+        assertThat(ClusterLayout.read(directory)).isEqualTo(layout);
+        assertThat(layout.spec()).isEqualTo(spec);
+        assertThat(layout.nodes()).contains(leaf).hasSize(3);
+        List<Node> publishers = layout.getNodes(NodeRole.PUBLISHER);
+        assertThat(new NodeCommands(layout).prepareCommand(publishers.getFirst()))
+                .containsSequence(
+                        "--peers",
+                        publishers.getFirst().address() + ","
+                                + publishers.getLast().address());
+    }
+
     private static List<String> getLeafRowReuseArguments(ClusterSpec.Builder spec) {
         Node leaf = new Node("p0-0", NodeRole.LEAF, "p0", List.of(1, 2));
         ClusterLayout layout = new ClusterLayout(spec.build(), List.of(leaf), Set.of());

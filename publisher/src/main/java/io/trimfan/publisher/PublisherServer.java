@@ -78,8 +78,9 @@ public final class PublisherServer implements AutoCloseable {
     public void start() throws InterruptedException {
         int port = LinkServer.listen(
                 senders, node.bindAddress(), node.credentials().getTls(), engine::createListener);
-        adminServer =
+        AdminServer admin =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, engine::isLoaded);
+        adminServer = admin;
         HostAndPort address = node.resolveAdvertisedAddress(port);
         CountDownLatch registryRead = new CountDownLatch(1);
         engine.setPeers("", options.peers());
@@ -90,7 +91,10 @@ public final class PublisherServer implements AutoCloseable {
                             .toList());
             registryRead.countDown();
         });
-        registry.registerPublisher(new PublisherRecord(node.id(), address.toString()));
+        registry.registerPublisher(new PublisherRecord(
+                node.id(),
+                address.toString(),
+                HostAndPort.fromParts(address.getHost(), admin.getPort()).toString()));
         logger.info("Publisher {} is listening on {}", node.id(), address);
         if (!registryRead.await(REGISTRY_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
             logger.warn("Starting without the registry at {}", node.registry());

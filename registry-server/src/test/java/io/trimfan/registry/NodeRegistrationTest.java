@@ -105,7 +105,7 @@ class NodeRegistrationTest {
         REGISTRY.connectClient().watchPartition("p0", state::set);
         await().until(() -> state.get() != null);
         RegistryClient publisher = REGISTRY.connectClient();
-        publisher.registerPublisher(new PublisherRecord("pub0", "127.0.0.1:9"));
+        publisher.registerPublisher(new PublisherRecord("pub0", "127.0.0.1:9", "127.0.0.1:10"));
 
         admin.addPartitions(List.of("added"));
 

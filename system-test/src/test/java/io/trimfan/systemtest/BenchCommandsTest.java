@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +41,10 @@ class BenchCommandsTest {
 
         JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
         assertWholeWorkloadRan(report);
+        assertThat(Stream.of("store_ready", "store_loaded", "leaves_ready/half", "leaves_ready/last")
+                        .map(key -> report.at("/startup_seconds/" + key).asDouble()))
+                .isSorted()
+                .doesNotContain(0.0);
         assertThat(report.get("feature_store").asText()).isEqualTo("SQLite");
         assertThat(Instant.parse(report.at("/setup/start_time").asText())).isBetween(startTime, Instant.now());
         assertThat(directory.resolve("report.html")).content().contains("rollback model-1 version 2 to 1");

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.bench.fault.FaultInjector;
+import io.trimfan.bench.monitor.CounterScraper;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.launcher.LocalCluster;
@@ -28,16 +29,23 @@ class FaultInjectorTest {
              "events":[
               {"at_s":1,"action":"kill","role":"registry","count":1,"restart_after_s":0,"disk":"stale"},
               {"at_s":2,"action":"isolate","role":"root","count":1,"from":"leaf","duration_s":500},
-              {"at_s":3,"action":"isolate","role":"registry","count":1,"from":"registry","duration_s":500}]}
+              {"at_s":3,"action":"isolate","role":"registry","count":1,"from":"registry","duration_s":500},
+              {"at_s":4,"action":"pause","role":"publisher","count":1,"duration_s":500},
+              {"at_s":5,"action":"kill","role":"publisher","count":1}]}
             """.getBytes(UTF_8));
 
     @Test
     void faultsAffectTheirTargetsAndNoOtherNode() throws IOException {
-        try (FaultInjector injector = FaultInjector.start(
+        try (FaultInjector injector = FaultInjector.create(
                         WORKLOAD,
-                        TestCluster.createSpec(1).replicaCount(1).rootCount(2).build());
+                        TestCluster.createSpec(1)
+                                .replicaCount(1)
+                                .rootCount(2)
+                                .publisherCount(2)
+                                .build());
                 TestCluster cluster = new TestCluster(injector.getCluster())) {
             LocalCluster processes = cluster.getProcesses();
+            processes.startAllNodes();
             SampleData.deployModel(cluster);
             createMarkerFiles(processes, "before-copy");
             injector.beginRun();
@@ -65,7 +73,26 @@ class FaultInjectorTest {
                     .singleElement()
                     .satisfies(outage -> assertThat(outage.nodeIds()).containsExactly(isolatedRoot));
             assertThat(injector.getRecoveryErrors()).isEmpty();
+
+            String activePublisher = waitForActivePublisher(processes, List.of("publisher-1", "publisher-2"));
+            assertThat(injectFault(injector, 3)).isEqualTo(activePublisher);
+            String standby = activePublisher.equals("publisher-1") ? "publisher-2" : "publisher-1";
+            assertThat(waitForActivePublisher(processes, List.of(standby))).isEqualTo(injectFault(injector, 4));
         }
+    }
+
+    private static String waitForActivePublisher(LocalCluster processes, List<String> ids) {
+        return await().atMost(TestCluster.TIMEOUT)
+                .until(
+                        () -> ids.stream()
+                                .filter(id -> CounterScraper.scrapeValue(
+                                                processes.getHttpClient(),
+                                                processes.getHttpUri(id, "/metrics"),
+                                                "trimfan_publisher_active")
+                                        > 0)
+                                .toList(),
+                        active -> active.size() == 1)
+                .getFirst();
     }
 
     /** Returns the target's ID. */

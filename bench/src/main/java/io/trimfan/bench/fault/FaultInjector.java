@@ -3,11 +3,13 @@ package io.trimfan.bench.fault;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.trimfan.bench.fault.FaultPlan.PlannedFault;
+import io.trimfan.bench.monitor.CounterScraper;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.Node;
+import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.ProxiedLink;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -20,9 +22,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
-/** Starts a workload's cluster, applies its faults, and undoes each after its duration. Thread-safe. */
+/** Owns a workload's cluster, applies its faults, and undoes each after its duration. Thread-safe. */
 public final class FaultInjector implements AutoCloseable {
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(25);
+    private static final String ACTIVE_PUBLISHER_GAUGE = "trimfan_publisher_active";
 
     private final LocalCluster cluster;
     private final NodeDisks disks;
@@ -49,13 +52,12 @@ public final class FaultInjector implements AutoCloseable {
         this.pendingFaults = new ArrayList<>(plan.faults());
     }
 
-    /** Starts the cluster, with a proxy on the links that an isolate or slow event of {@code workload} affects. */
-    public static FaultInjector start(Workload workload, ClusterSpec spec) {
+    /** Creates the cluster, with a proxy on the links that an isolate or slow event of {@code workload} affects. Starts no node. */
+    public static FaultInjector create(Workload workload, ClusterSpec spec) {
         FaultPlan plan = FaultPlan.drawPlan(workload.events(), workload.seed(), spec);
-        FaultInjector injector = new FaultInjector(workload, plan, LocalCluster.create(spec, plan.getLinks()));
+        FaultInjector injector = new FaultInjector(workload, plan, LocalCluster.create(spec, plan.getLinks(spec)));
         try {
-            injector.startProxy(plan.getLinks());
-            injector.cluster.startAllNodes();
+            injector.startProxy(plan.getLinks(spec));
             return injector;
         } catch (RuntimeException e) {
             injector.close();
@@ -103,11 +105,16 @@ public final class FaultInjector implements AutoCloseable {
 
     /** Applies one of the workload's events now, and schedules its end. */
     public synchronized void injectFault(Event.Fault event) {
-        PlannedFault fault = pendingFaults.stream()
+        PlannedFault planned = pendingFaults.stream()
                 .filter(pending -> pending.event().equals(event))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(event + " is not a pending event of the workload"));
-        pendingFaults.remove(fault);
+        pendingFaults.remove(planned);
+        PlannedFault fault = planned.targetsActivePublisher()
+                ? findActivePublisher()
+                        .map(id -> planned.withTargets(List.of(id), cluster.getSpec()))
+                        .orElse(planned)
+                : planned;
         Consumer<String> endRecorder = log.recordStart(fault);
         for (String target : fault.targets()) {
             Recovery recovery = applyFault(fault, target);
@@ -124,6 +131,16 @@ public final class FaultInjector implements AutoCloseable {
                         }
                     }));
         }
+    }
+
+    private Optional<String> findActivePublisher() {
+        return cluster.getNodes(NodeRole.PUBLISHER).stream()
+                .map(Node::id)
+                .filter(id -> !pausedNodes.contains(id))
+                .filter(id -> CounterScraper.scrapeValue(
+                                cluster.getHttpClient(), cluster.getHttpUri(id, "/metrics"), ACTIVE_PUBLISHER_GAUGE)
+                        > 0)
+                .findFirst();
     }
 
     private Recovery applyFault(PlannedFault fault, String target) {
@@ -187,7 +204,7 @@ public final class FaultInjector implements AutoCloseable {
         return log.getFaults();
     }
 
-    /** Returns the intervals in which a whole partition, a root or a store shard could not serve. */
+    /** Returns the intervals in which a whole partition, a root, a store shard or every publisher could not serve. */
     public List<FaultInterval> getOutages() {
         return log.getOutages();
     }

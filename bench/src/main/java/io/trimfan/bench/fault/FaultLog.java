@@ -74,6 +74,10 @@ final class FaultLog {
         for (List<String> voterIds : spec.listVoterIdsByShard()) {
             outages.addAll(findOutages("a store shard", voterIds, voterIds.size() / 2 + 1));
         }
+        List<String> publisherIds = spec.listNodeIds(NodeRole.PUBLISHER);
+        if (!publisherIds.isEmpty()) {
+            outages.addAll(findOutages("every publisher", publisherIds, publisherIds.size()));
+        }
         outages.sort(Comparator.comparing(FaultInterval::start));
         return outages;
     }
@@ -108,6 +112,9 @@ final class FaultLog {
         return switch (fault) {
             case Event.Kill _, Event.Pause _ -> true;
             case Event.Slow slow -> slow.delayMillis() >= deadlineMillis;
+            case Event.Isolate isolate
+            when isolate.role() == Event.Role.PUBLISHER ->
+                isolate.from() != Event.Role.REGISTRY && isolate.from() != Event.Role.PUBLISHER;
             case Event.Isolate isolate ->
                 isOnRequestPath(isolate.role(), isolate.from()) || isOnRequestPath(isolate.from(), isolate.role());
         };

@@ -26,6 +26,15 @@ record FaultPlan(List<PlannedFault> faults) {
         boolean affectsLink(String nodeId, String peerId) {
             return links.contains(new ProxiedLink(nodeId, peerId)) || links.contains(new ProxiedLink(peerId, nodeId));
         }
+
+        /** Whether the target is the publisher that is active when the fault starts. The drawn one is for when none is. */
+        boolean targetsActivePublisher() {
+            return event.role() == Event.Role.PUBLISHER && event.count() == 1;
+        }
+
+        PlannedFault withTargets(List<String> newTargets, ClusterSpec spec) {
+            return new PlannedFault(event, newTargets, findAffectedLinks(event, newTargets, spec));
+        }
     }
 
     static FaultPlan drawPlan(List<Event> events, long seed, ClusterSpec spec) {
@@ -40,17 +49,24 @@ record FaultPlan(List<PlannedFault> faults) {
         return new FaultPlan(faults);
     }
 
-    Set<ProxiedLink> getLinks() {
-        return faults.stream().flatMap(fault -> fault.links().stream()).collect(Collectors.toSet());
+    /** Returns every link that a fault may affect. */
+    Set<ProxiedLink> getLinks(ClusterSpec spec) {
+        return faults.stream()
+                .map(fault -> fault.targetsActivePublisher()
+                        ? fault.withTargets(spec.listNodeIds(NodeRole.PUBLISHER), spec)
+                        : fault)
+                .flatMap(fault -> fault.links().stream())
+                .collect(Collectors.toSet());
     }
 
     private static List<String> drawTargets(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
         List<String> candidates = new ArrayList<>(listCandidates(fault, spec, random));
         if (candidates.isEmpty()) {
             throw invalidArgument(
-                    "the event with at_s=%s needs a feature store process that the benchmark starts;"
-                            + " pass --feature-store replicated",
-                    fault.atSeconds());
+                    "the event with at_s=%s needs a process of role '%s' that the benchmark starts; pass %s",
+                    fault.atSeconds(),
+                    fault.role(),
+                    fault.role() == Event.Role.PUBLISHER ? "--row-reuse on" : "--feature-store replicated");
         }
         if (fault.count() > candidates.size()) {
             throw invalidArgument(
@@ -109,8 +125,9 @@ record FaultPlan(List<PlannedFault> faults) {
         return switch (serverRole) {
             case ROOT -> List.of();
             case LEAF -> List.of(NodeRole.ROOT);
-            case FEATURE_STORE -> List.of(NodeRole.ROOT, NodeRole.FEATURE_STORE);
-            case REGISTRY -> List.of(NodeRole.ROOT, NodeRole.LEAF, NodeRole.REGISTRY);
+            case PUBLISHER -> List.of(NodeRole.ROOT, NodeRole.LEAF, NodeRole.PUBLISHER);
+            case FEATURE_STORE -> List.of(NodeRole.ROOT, NodeRole.PUBLISHER, NodeRole.FEATURE_STORE);
+            case REGISTRY -> List.of(NodeRole.ROOT, NodeRole.LEAF, NodeRole.PUBLISHER, NodeRole.REGISTRY);
         };
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Samples a cluster during one trial. Each node has its own virtual thread, so a paused node delays no other. */
 public final class ClusterMonitor {
     public static final String LEAF_RECEIVED_BYTES = "trimfan_leaf_received_bytes_total";
+    public static final String PUBLISHER_FETCHED_ROWS = "trimfan_publisher_fetch_rows_total";
     public static final String LEAF_LOADED_BYTES = "trimfan_leaf_loaded_bytes_total";
 
     private static final int ROOT_PERIOD_SECONDS = 1;
@@ -62,7 +63,7 @@ public final class ClusterMonitor {
         List<CompletableFuture<?>> tasks = new ArrayList<>();
         tasks.add(startSchedule(PROCESS_PERIOD_SECONDS, PROCESS_PERIOD_SECONDS, clock, this::sampleProcesses));
         scrapers.keySet().stream()
-                .collect(partitioningBy(endpoint -> endpoint.partition() == null))
+                .collect(partitioningBy(endpoint -> endpoint.role() == NodeRole.ROOT))
                 .forEach((isRoot, endpoints) -> {
                     double period = isRoot ? ROOT_PERIOD_SECONDS : LEAF_PERIOD_SECONDS;
                     // Simultaneous scrapes would delay the responses that arrive on this machine's link.
@@ -153,8 +154,8 @@ public final class ClusterMonitor {
             return;
         }
         increase.bySeries().forEach((series, value) -> counters.merge(series, value, Double::sum));
-        NodeRole role = partition == null ? NodeRole.ROOT : NodeRole.LEAF;
-        cpuSecondsByRole.merge(role.toString(), increase.getValue(CounterScraper.CPU_NANOS) / 1e9, Double::sum);
+        cpuSecondsByRole.merge(
+                endpoint.role().toString(), increase.getValue(CounterScraper.CPU_NANOS) / 1e9, Double::sum);
         addRate(increase, "trimfan_root_sent_bytes_total", sentBytesBySecond);
         addRate(increase, "trimfan_root_responses_total", responseCountBySecond);
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 
 /** Turns successive Prometheus scrapes of one node into increases. Not thread-safe. */
-final class CounterScraper {
+public final class CounterScraper {
     static final String CPU_NANOS = "process_cpu_time_ns_total";
 
     private static final String START_TIME = "process_start_time_seconds";
@@ -48,15 +48,7 @@ final class CounterScraper {
 
     /** Returns the increase since the last successful scrape. It is empty for the first, and if the node is down. */
     Optional<Increase> scrapeIncrease() {
-        Map<String, Double> values;
-        try {
-            values = parseSeries(client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                    .orTimeout(TIMEOUT.toSeconds(), SECONDS)
-                    .join()
-                    .body());
-        } catch (CompletionException _) {
-            return Optional.empty();
-        }
+        Map<String, Double> values = scrapeValues();
         if (values.isEmpty()) {
             return Optional.empty();
         }
@@ -74,6 +66,22 @@ final class CounterScraper {
         previousValues = values;
         previousTime = increase.end();
         return isFirst ? Optional.empty() : Optional.of(increase);
+    }
+
+    /** Returns the current value of {@code series}, or 0 if the node is down. */
+    public static double scrapeValue(HttpClient client, URI uri, String series) {
+        return new CounterScraper(client, uri).scrapeValues().getOrDefault(series, 0.0);
+    }
+
+    private Map<String, Double> scrapeValues() {
+        try {
+            return parseSeries(client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                    .orTimeout(TIMEOUT.toSeconds(), SECONDS)
+                    .join()
+                    .body());
+        } catch (CompletionException _) {
+            return Map.of();
+        }
     }
 
     /** Returns what the node had counted before the first increase. */

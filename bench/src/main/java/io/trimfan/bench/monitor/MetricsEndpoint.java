@@ -1,11 +1,13 @@
 package io.trimfan.bench.monitor;
 
+import io.trimfan.launcher.NodeRole;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node serves its metrics.
  *
- * @param partition null for a root
+ * @param partition set for a leaf only
  */
-public record MetricsEndpoint(String nodeId, @Nullable String partition, URI uri) {}
+public record MetricsEndpoint(
+        String nodeId, NodeRole role, @Nullable String partition, URI uri) {}

@@ -4,6 +4,7 @@ import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.monitor.Measurements;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything known about a trial apart from its responses.
@@ -15,6 +16,7 @@ public record Observation(
         Trial trial,
         String featureStore,
         int rootCount,
+        @Nullable Startup startup,
         Measurements measurements,
         List<RolloutOutcome> rollouts,
         List<String> errors) {}

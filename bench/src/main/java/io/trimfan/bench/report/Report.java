@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a benchmark. docs/benchmarks.md defines every field. Counts of wrong answers include the warm-up; all
  * other figures leave it out.
  *
+ * @param startupSeconds null unless the benchmark started the cluster
  * @param violations one sentence per broken promise
  * @param oneExchangeFraction null if the roots counted no reply
  * @param storeRowsPerCandidate null if the roots do not count the rows that they read
@@ -21,6 +22,7 @@ public record Report(
         String workload,
         String featureStore,
         Setup setup,
+        @Nullable Startup startupSeconds,
         boolean passed,
         List<String> violations,
         long requestCount,
@@ -97,10 +99,6 @@ public record Report(
                     getQuantile(sorted, 0.999),
                     getQuantile(sorted, 1));
         }
-
-        private static double getQuantile(double[] sorted, double quantile) {
-            return sorted.length == 0 ? 0 : roundFigure(sorted[(int) Math.ceil(quantile * sorted.length) - 1]);
-        }
     }
 
     /**
@@ -144,6 +142,10 @@ public record Report(
     /** Returns the number of incorrect answers of all kinds. */
     public long countWrongAnswers() {
         return wrongScoreCount + silentPartialCount + staleRowCount + wrongVersionCount + unjustifiedUnscoredCount;
+    }
+
+    static double getQuantile(double[] sorted, double quantile) {
+        return sorted.length == 0 ? 0 : roundFigure(sorted[(int) Math.ceil(quantile * sorted.length) - 1]);
     }
 
     static double roundFigure(double value) {

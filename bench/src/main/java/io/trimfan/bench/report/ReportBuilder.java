@@ -87,6 +87,7 @@ public final class ReportBuilder {
                                 .map(LeafInterval::leafId)
                                 .distinct()
                                 .count()),
+                observation.startup(),
                 violations.isEmpty(),
                 violations,
                 outcomes.size(),
@@ -245,7 +246,10 @@ public final class ReportBuilder {
         Long rowCount = rootCounters.get("fetch_rows");
         Traffic.CountRange range = trial.workload().traffic().candidatesPerRequest();
         double meanCandidateCount = (range.min() + range.max()) / 2.0;
-        return rowCount == null ? null : divideByResponseCount(rowCount / meanCandidateCount);
+        return rowCount == null
+                ? null
+                : divideByResponseCount((rowCount + measurements.getCounter(ClusterMonitor.PUBLISHER_FETCHED_ROWS))
+                        / meanCandidateCount);
     }
 
     /** Both terms are the roots' own, from the same scrapes, because a scrape is not aligned with a second. */

@@ -38,6 +38,9 @@ public final class ReportSummary {
                 formatText(
                         "roots %d, partitions %d, leaves %d",
                         setup.rootCount(), setup.partitionCount(), setup.leafCount()));
+        if (report.startupSeconds() != null) {
+            lines.put("start-up", describeStartup(report.startupSeconds()));
+        }
         lines.put("deadline", setup.deadlineMs() + " ms");
         String floor = report.floorCompleteFraction() == report.completeFraction()
                 ? ""
@@ -134,6 +137,20 @@ public final class ReportSummary {
         lines.putAll(ResourceTrend.describeTrends(
                 report.resources(), report.timeline().size()));
         return lines;
+    }
+
+    private static String describeStartup(Startup startup) {
+        Startup.Spread publishers = startup.publishersReady();
+        Startup.Spread leaves = startup.leavesReady();
+        return formatText(
+                "store ready at %.1f s, loaded %.1f; %sleaves %.1f (half %.1f, 90%% %.1f); roots %.1f",
+                startup.storeReady(),
+                startup.storeLoaded(),
+                publishers == null ? "" : formatText("publishers %.1f; ", publishers.last()),
+                leaves.last(),
+                leaves.half(),
+                leaves.p90(),
+                startup.rootsReady().last());
     }
 
     private static Map<String, String> describeRollouts(List<Report.Rollout> rollouts) {

@@ -42,7 +42,7 @@ final class ResourceTrend {
     }
 
     private String describeRoles(ToLongFunction<ResourceSample> resource) {
-        return Stream.of(NodeRole.ROOT, NodeRole.LEAF, NodeRole.REGISTRY)
+        return Stream.of(NodeRole.ROOT, NodeRole.LEAF, NodeRole.PUBLISHER, NodeRole.REGISTRY)
                 .flatMap(role -> describeRole(role.toString(), resource))
                 .collect(joining("; "));
     }

@@ -3,10 +3,11 @@ package io.trimfan.bench.run;
 import static java.util.Objects.requireNonNullElse;
 
 import io.trimfan.bench.fault.FaultInjector;
-import io.trimfan.bench.history.History;
 import io.trimfan.bench.report.Report;
+import io.trimfan.bench.report.Startup;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.launcher.ClusterSpec;
+import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -24,29 +25,27 @@ public final class BenchRunner {
     /** Gives {@code experiment} a function that runs any schedule of {@code workload} on one prepared cluster. */
     public static <T> T runTrials(Workload workload, RunOptions options, Function<Trials, T> experiment) {
         Consumer<String> progress = options.progressListener();
-        progress.accept("Starting the cluster: roots=%d, leaves=%d"
-                .formatted(workload.rootCount(), workload.partitionCount() * workload.replicaCount()));
         // The driver warms up while the cluster starts.
         CompletableFuture<TrialRunner> runner = CompletableFuture.supplyAsync(
                 () -> new TrialRunner(workload, progress), Thread.ofPlatform().daemon()::start);
         try (TemporaryDirectory temporary = new TemporaryDirectory();
-                FaultInjector injector = FaultInjector.start(
+                FaultInjector injector = FaultInjector.create(
                         workload,
-                        createSpec(workload, options, requireNonNullElse(options.directory(), temporary.getPath())));
-                Coordinator coordinator =
-                        new Coordinator(workload, injector.getCluster().getClusterFile(), History.EMPTY, injector)) {
-            progress.accept("Loading %,d rows and %d models"
-                    .formatted(
-                            (long) workload.userCount() + workload.candidateCount(),
-                            workload.models().size()));
-            coordinator.prepareCluster(/* waitsForLeaves= */ true);
-            injector.beginRun();
-            T result = experiment.apply((schedule, maxIncompleteCount) ->
-                    runner.join().runTrial(schedule, maxIncompleteCount, coordinator, options.trimming()));
-            if (options.keepRunning()) {
-                injector.getCluster().detach();
+                        createSpec(workload, options, requireNonNullElse(options.directory(), temporary.getPath())))) {
+            LocalCluster cluster = injector.getCluster();
+            ClusterLoader loader = new ClusterLoader(workload, cluster, progress);
+            Startup startup = loader.startCluster();
+            try (Coordinator coordinator =
+                    new Coordinator(workload, cluster.getClusterFile(), loader.getHistory(), injector)) {
+                coordinator.setStartup(startup);
+                injector.beginRun();
+                T result = experiment.apply((schedule, maxIncompleteCount) ->
+                        runner.join().runTrial(schedule, maxIncompleteCount, coordinator, options.trimming()));
+                if (options.keepRunning()) {
+                    cluster.detach();
+                }
+                return result;
             }
-            return result;
         } finally {
             runner.thenAccept(TrialRunner::close).join();
         }

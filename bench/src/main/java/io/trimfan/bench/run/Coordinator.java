@@ -20,13 +20,16 @@ import io.trimfan.bench.monitor.LocalProcess;
 import io.trimfan.bench.monitor.Measurements;
 import io.trimfan.bench.monitor.MetricsEndpoint;
 import io.trimfan.bench.report.Observation;
+import io.trimfan.bench.report.Startup;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.Node;
+import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.StoreSpec;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.CatalogAdmin;
@@ -61,6 +64,7 @@ public final class Coordinator implements AutoCloseable {
     private final FeatureWriter featureWriter;
     private final RolloutRunner rollouts;
     private int trialCount;
+    private @Nullable Startup startup;
 
     /**
      * Connects to the cluster.
@@ -94,6 +98,11 @@ public final class Coordinator implements AutoCloseable {
         if (waitsForLeaves) {
             rollouts.restoreInitialVersions();
         }
+    }
+
+    /** Adds the times of the cluster's start to the reports. */
+    void setStartup(Startup startup) {
+        this.startup = startup;
     }
 
     public History getHistory() {
@@ -166,6 +175,7 @@ public final class Coordinator implements AutoCloseable {
                 new Trial(actual, origin, getHistory(), faults, outages),
                 describeStore(),
                 cluster.roots().size(),
+                startup,
                 measurements,
                 watcher.getOutcomes(),
                 errors);
@@ -175,7 +185,8 @@ public final class Coordinator implements AutoCloseable {
         String rootScheme = cluster.loadCredentials().getTls() == null ? "http" : "https";
         List<MetricsEndpoint> endpoints = new ArrayList<>();
         for (String root : cluster.roots()) {
-            endpoints.add(new MetricsEndpoint(root, null, URI.create(rootScheme + "://" + root + "/metrics")));
+            endpoints.add(
+                    new MetricsEndpoint(root, NodeRole.ROOT, null, URI.create(rootScheme + "://" + root + "/metrics")));
         }
         List<String> offlineLeaves = new ArrayList<>();
         for (RegisteredLeaf leaf : new TopologyAdmin(registry).listLeaves()) {
@@ -184,8 +195,12 @@ public final class Coordinator implements AutoCloseable {
                 offlineLeaves.add(leaf.getLeafId());
             } else {
                 URI uri = URI.create("http://" + record.adminAddress() + "/metrics");
-                endpoints.add(new MetricsEndpoint(record.leafId(), record.partition(), uri));
+                endpoints.add(new MetricsEndpoint(record.leafId(), NodeRole.LEAF, record.partition(), uri));
             }
+        }
+        for (PublisherRecord publisher : new TopologyAdmin(registry).listPublishers()) {
+            URI uri = URI.create("http://" + publisher.adminAddress() + "/metrics");
+            endpoints.add(new MetricsEndpoint(publisher.publisherId(), NodeRole.PUBLISHER, null, uri));
         }
         return new ClusterMonitor(httpClient, endpoints, offlineLeaves, listProcesses(driverPid));
     }

@@ -42,6 +42,7 @@ public record DriverResult(
                         trial.withoutWrites(),
                         observation.featureStore(),
                         observation.rootCount(),
+                        observation.startup(),
                         observation.measurements(),
                         observation.rollouts(),
                         observation.errors());

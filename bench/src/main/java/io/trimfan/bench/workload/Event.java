@@ -37,6 +37,7 @@ public sealed interface Event {
     enum Role {
         ROOT,
         LEAF,
+        PUBLISHER,
         REGISTRY,
         FEATURE_STORE;
 

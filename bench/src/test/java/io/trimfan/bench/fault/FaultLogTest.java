@@ -19,6 +19,7 @@ class FaultLogTest {
     private final FaultLog log = new FaultLog(
             ClusterSpec.builder(Path.of("unused"), 2)
                     .featureStore(new StoreSpec.Replicated(2, 1))
+                    .publisherCount(2)
                     .build(),
             120,
             () -> now);
@@ -58,6 +59,21 @@ class FaultLogTest {
                 .containsExactly(new FaultInterval(
                         "a store shard is out",
                         List.of("store-4", "store-5", "store-6"),
+                        Instant.ofEpochSecond(4),
+                        Instant.ofEpochSecond(5)));
+    }
+
+    @Test
+    void publishersAreOutOnlyWhileAllOfThemAre() {
+        recordFault(
+                new Event.Isolate(0, Role.PUBLISHER, 2, null, Role.REGISTRY, 0), 0, 9, "publisher-1", "publisher-2");
+        recordFault(new Event.Isolate(0, Role.PUBLISHER, 1, null, Role.LEAF, 0), 1, 5, "publisher-1");
+        recordFault(new Event.Pause(0, Role.PUBLISHER, 1, null, 0), 4, 9, "publisher-2");
+
+        assertThat(log.getOutages())
+                .containsExactly(new FaultInterval(
+                        "every publisher is out",
+                        List.of("publisher-1", "publisher-2"),
                         Instant.ofEpochSecond(4),
                         Instant.ofEpochSecond(5)));
     }

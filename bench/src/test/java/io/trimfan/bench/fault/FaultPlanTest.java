@@ -55,7 +55,24 @@ class FaultPlanTest {
     }
 
     @Test
+    void isolatingTheActivePublisherNeedsAProxyForEachButAffectsOne() {
+        ClusterSpec spec =
+                ClusterSpec.builder(Path.of("unused"), 1).publisherCount(2).build();
+        FaultPlan plan =
+                FaultPlan.drawPlan(List.of(new Event.Isolate(0, Role.PUBLISHER, 1, null, Role.ROOT, 1)), 1, spec);
+        assertThat(plan.getLinks(spec))
+                .containsOnly(new ProxiedLink("r0", "publisher-1"), new ProxiedLink("r0", "publisher-2"));
+        assertThat(plan.faults()
+                        .getFirst()
+                        .withTargets(List.of("publisher-2"), spec)
+                        .links())
+                .containsOnly(new ProxiedLink("r0", "publisher-2"));
+    }
+
+    @Test
     void impossibleDrawIsRefused() {
+        assertThatThrownBy(() -> drawFault(new Event.Pause(0, Role.PUBLISHER, 1, null, 1), 1))
+                .hasMessageContaining("--row-reuse on");
         assertThatThrownBy(() -> drawFault(new Event.Pause(0, Role.LEAF, 4, null, 1), 1))
                 .hasMessageContaining("count=4");
         assertThatThrownBy(() -> drawFault(new Event.Pause(0, Role.FEATURE_STORE, 1, null, 1), 1))

@@ -55,7 +55,8 @@ class ReportBuilderTest {
     void exchangesStoreReadsAndTheWorstSecondComeFromTheRoots() {
         trial.counters.put("trimfan_root_replies_total", 400.0);
         trial.counters.put("trimfan_root_repaired_replies_total", 100.0);
-        trial.counters.put("trimfan_root_fetch_rows_total", 10_000 * 90.0);
+        trial.counters.put("trimfan_root_fetch_rows_total", 10_000 * 60.0);
+        trial.counters.put("trimfan_publisher_fetch_rows_total", 10_000 * 30.0);
         trial.sentBytesBySecond.putAll(Map.of(0, 9000.0, 1, 5000.0, 2, 70.0));
         trial.responseCountBySecond.putAll(Map.of(0, 90.0, 1, 10.0, 2, 0.0));
         Report report = trial.buildReport();

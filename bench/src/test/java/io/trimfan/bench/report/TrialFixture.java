@@ -67,6 +67,6 @@ public final class TrialFixture {
         Measurements measurements = new Measurements(
                 0, counters, Map.of(), 0, leafIntervals, Set.of(), sentBytesBySecond, responseCountBySecond, List.of());
         return ReportBuilder.buildReport(
-                new Observation(trial, "SQLite", 1, measurements, rollouts, List.of()), tally, true);
+                new Observation(trial, "SQLite", 1, null, measurements, rollouts, List.of()), tally, true);
     }
 }

@@ -42,7 +42,7 @@ final class ClusterRestartCommand implements Runnable {
         List<String> voterIds = switch (cluster.getNode(nodeId).role()) {
             case REGISTRY -> cluster.getSpec().listNodeIds(NodeRole.REGISTRY);
             case FEATURE_STORE -> cluster.fetchShardVoterIds(nodeId);
-            case LEAF, ROOT -> List.of();
+            case PUBLISHER, LEAF, ROOT -> List.of();
         };
         return voterIds.contains(nodeId)
                 ? voterIds.stream()

@@ -58,6 +58,7 @@ final class ClusterStartCommand implements Runnable {
                         .printf(
                                 "Copied %,d user rows and %,d candidate rows from Valkey to the replicated feature store.%n",
                                 counts.userRowCount(), counts.candidateRowCount()));
+        LocalCluster.upgradeLayout(directory.path);
         LocalCluster cluster = directory.openCluster();
         if (newCluster != null && !cluster.getSpec().equals(newCluster.toSpec(directory.path))) {
             throw new TrimfanException(

@@ -30,6 +30,19 @@ public class NodeFlagOptions {
     private String[] leafOptions = {};
 
     @Option(
+            names = "--publishers",
+            paramLabel = "N",
+            description =
+                    "Publishers, which stream rows to roots and leaves. Default: 2 with --row-reuse on, and otherwise 0.")
+    private @Nullable Integer publisherCount;
+
+    @Option(
+            names = "--publisher-option",
+            paramLabel = "NAME=VALUE",
+            description = "Pass --NAME=VALUE to every publisher.")
+    private String[] publisherOptions = {};
+
+    @Option(
             names = "--shards",
             paramLabel = "N",
             description = "Shards of the replicated store, of 3 voters each. Default: 1.")
@@ -65,7 +78,7 @@ public class NodeFlagOptions {
     }
 
     public final void configureNodes(ClusterSpec.Builder spec) {
-        spec.security(security);
+        spec.security(security).publisherCount(publisherCount);
         if (trimming != null) {
             spec.addArguments(NodeRole.ROOT, "--trimming=" + trimming);
         }
@@ -77,6 +90,9 @@ public class NodeFlagOptions {
         }
         for (String option : storeOptions) {
             spec.addArguments(NodeRole.FEATURE_STORE, "--" + option);
+        }
+        for (String option : publisherOptions) {
+            spec.addArguments(NodeRole.PUBLISHER, "--" + option);
         }
         for (String option : leafOptions) {
             spec.addArguments(NodeRole.LEAF, "--" + option);

@@ -1,4 +1,4 @@
 package io.trimfan.core.deployment;
 
-/** A publisher with a registry session. {@code address} is the {@code host:port} of its stream. */
-public record PublisherRecord(String publisherId, String address) {}
+/** A publisher with a registry session. {@code address} is the {@code host:port} of its stream, and {@code adminAddress} that of its metrics. */
+public record PublisherRecord(String publisherId, String address, String adminAddress) {}

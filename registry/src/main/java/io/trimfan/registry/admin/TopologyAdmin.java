@@ -2,6 +2,7 @@ package io.trimfan.registry.admin;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.registry.RegistryClient;
@@ -33,6 +34,10 @@ public final class TopologyAdmin {
 
     public List<RegisteredLeaf> listLeaves() {
         return session.runTransaction(transaction -> RegisteredLeaf.readLeaves(transaction, _ -> true));
+    }
+
+    public List<PublisherRecord> listPublishers() {
+        return session.runTransaction(Transaction::listPublishers);
     }
 
     public List<RootRecord> listRoots() {
