@@ -17,11 +17,15 @@ store_listener_hosts=()
 # The URI of another store, which the roots then use instead.
 feature_store=
 
+# They stream the candidates' rows to roots and leaves, and each holds all of them in memory. One is active, and any other can take over.
+publisher_hosts=(publisher{0..1})
+
 leaf_hosts=(leaf{0..39})
 leaves_per_host=2
 partition_count=40
 
-# Further options of 'trimfan store', 'trimfan root' and 'trimfan leaf'.
+# Further options of 'trimfan store', 'trimfan publisher', 'trimfan root' and 'trimfan leaf'.
 store_options=()
+publisher_options=()
 root_options=()
 leaf_options=()

@@ -1,10 +1,11 @@
-# Three registry members, three store nodes, two or more roots and two partitions.
+# Three registry members, three store nodes, two publishers, two or more roots and two partitions.
 # docs/operations.md gives the steps, and says what was checked.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources:
   - registry.yaml
   - store.yaml
+  - publishers.yaml
   - roots.yaml
   - network-policy.yaml
   - partitions/p0

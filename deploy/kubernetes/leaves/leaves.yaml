@@ -39,7 +39,7 @@ spec:
             - --admin-port=7101
             - --advertise=$(POD_IP)
             - --threads=2
-            # About 6 million rows of 340 bytes.
+            # The tables: about 6 million rows of 340 bytes, for all versions together.
             - --row-cache-megabytes=2304
           env:
             - name: PARTITION
@@ -48,7 +48,7 @@ spec:
             - {name: TRIMFAN_LEAF_JAVA_OPTIONS, value: -Xmx512m}
           ports:
             - {name: http, containerPort: 7101}
-          # The row cache, the heap, as much again to import a model, and 512Mi for the JVM.
+          # The tables, the heap, as much again to import a model, and 512Mi for the JVM.
           resources:
             requests: {cpu: 2, memory: 4Gi}
             limits: {memory: 4Gi}

@@ -69,19 +69,40 @@ class StartHostTest {
     }
 
     @Test
+    void startsAPublisherWithAllOfItsPeers() throws Exception {
+        Files.writeString(
+                directory.resolve("layout.sh"),
+                "store_hosts=(v1)\npublisher_hosts=(a b)\npublisher_options=(--threads 3)\n");
+
+        startNode("b", "publisher").destroyForcibly();
+
+        assertThat(directory.resolve("logs/publisher.log"))
+                .content()
+                .contains(
+                        "publisher --id publisher-2 ",
+                        "--advertise b --peers a:7300,b:7300 ",
+                        "trimfan://v1:7400",
+                        "--threads 3");
+    }
+
+    @Test
     void refusesAnUnknownHost() {
         assertThatThrownBy(() -> startStoreNode("l")).hasMessageContaining("assigns no node to the host 'l'");
     }
 
     private ProcessHandle startStoreNode(String host) throws IOException, InterruptedException {
+        return startNode(host, "store");
+    }
+
+    private ProcessHandle startNode(String host, String role) throws IOException, InterruptedException {
         Programs.runProgram(
                 new ProcessBuilder(SCRIPT, "layout.sh", host, "data", "logs").directory(directory.toFile()));
         long pid = Long.parseLong(
-                Files.readString(directory.resolve("logs/store.pid")).strip());
+                Files.readString(directory.resolve("logs/" + role + ".pid")).strip());
         await().atMost(TestCluster.TIMEOUT)
                 .ignoreExceptions()
-                .until(() ->
-                        Files.readString(directory.resolve("logs/store.log")).contains(pid + " store"));
+                .until(() -> Files.readString(directory.resolve("logs/" + role + ".log"))
+                        .contains(pid + " " + role));
         return ProcessHandle.of(pid).orElseThrow();
     }
 }

@@ -61,7 +61,7 @@ final class GenerateCommand implements Callable<Integer> {
         List<CredentialsFile> files = List.of(
                 describeFile("admin.json", "operators, registry members, store nodes", Role.values()),
                 describeFile("root.json", "roots", Role.SCORE, Role.WRITE, Role.NODE),
-                describeFile("leaf.json", "leaves", Role.NODE),
+                describeFile("leaf.json", "leaves and publishers", Role.NODE),
                 describeFile("score.json", "scoring clients", Role.SCORE),
                 describeFile("write.json", "feature pipelines", Role.WRITE));
         // A partial set would mix new tokens with old ones.
