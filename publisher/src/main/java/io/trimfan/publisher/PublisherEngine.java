@@ -42,6 +42,9 @@ public final class PublisherEngine {
     /** Less than a silent peer takes to be replaced, so a standby that is cut off from everything notices its feed first. */
     private static final long MAX_FEED_AGE_NANOS = MILLISECONDS.toNanos(1250);
 
+    /** Subscribers leave a standby whose proofs are all older. */
+    private static final long MAX_STANDBY_AGE_NANOS = MILLISECONDS.toNanos(1400);
+
     /** This lag makes a standby replace an active publisher that still answers. */
     private static final long MAX_PROOF_LAG_NANOS = SECONDS.toNanos(3);
 
@@ -91,13 +94,18 @@ public final class PublisherEngine {
         server = new StreamServer(
                 table,
                 settings.credentials(),
-                new PublisherStatus(instanceId, false, false, History.EMPTY),
+                new PublisherStatus(instanceId, false, false, false, History.EMPTY),
                 settings.maxBlockOrdinalCount(),
                 meterRegistry);
         directory =
                 new PublisherDirectory(connector, settings.credentials(), settings.nodeId(), true, this::followPeers);
         replica = new ReplicaConsumer(
-                table, settings.limits(), store.getShardCount(), this::publishChange, this::stopAfterFailure);
+                table,
+                settings.limits(),
+                store.getShardCount(),
+                scheduler::getNanoTime,
+                this::publishChange,
+                this::stopAfterFailure);
         subscriber = new Subscriber(directory, replica);
         registerGauges(meterRegistry);
     }
@@ -148,6 +156,9 @@ public final class PublisherEngine {
         if (follower == null) {
             logs.forEach(FeedLog::skipUnreadIds);
             subscriber.handleTick();
+            if (isLagging() != getStatus().lagging()) {
+                publishChange();
+            }
             // A publisher that has just started waits for its peers' answers, because they may have the table.
             if ((loaded || !directory.hasUntriedAddress())
                     && election.shouldTakeOver(getStatus(), listPeers(), isFeedRecent(), isActiveStalled())) {
@@ -159,6 +170,14 @@ public final class PublisherEngine {
         }
     }
 
+    private boolean isLagging() {
+        long[] provenNanos = table.getProvenNanos();
+        long nowNanos = scheduler.getNanoTime();
+        return follower == null
+                && provenNanos != null
+                && LongStream.of(provenNanos).allMatch(nanos -> nowNanos - nanos > MAX_STANDBY_AGE_NANOS);
+    }
+
     private boolean isFeedRecent() {
         return source.feed().getLogs().stream()
                 .anyMatch(log -> log.hasProof() && scheduler.getNanoTime() - log.getEndNanos() < MAX_FEED_AGE_NANOS);
@@ -167,7 +186,7 @@ public final class PublisherEngine {
     /** Whether this publisher could continue every shard without a comparison, and advance one of them by far. */
     private boolean isActiveStalled() {
         long[] provenNanos = table.getProvenNanos();
-        if (replica.pollCatchingUp() || provenNanos == null) {
+        if (provenNanos == null || replica.isCatchingUp()) {
             return false;
         }
         List<FeedLog> logs = source.feed().getLogs();
@@ -232,7 +251,11 @@ public final class PublisherEngine {
                     table.getByteCount() >> 20);
         }
         server.publishChange(new PublisherStatus(
-                instanceId, follower != null, ready, table.getReplication().getHistory()));
+                instanceId,
+                follower != null,
+                ready,
+                isLagging(),
+                table.getReplication().getHistory()));
     }
 
     private void stopAfterFailure(RuntimeException failure) {

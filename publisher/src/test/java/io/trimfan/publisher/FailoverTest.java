@@ -11,6 +11,7 @@ import io.trimfan.publisher.SimulatedNetwork.Node;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,23 @@ final class FailoverTest {
         standby.isolated = false;
         standby.isolatedFromStore = false;
         cluster.checkConvergence(5_000);
+        assertThat(cluster.getActivePublisher()).isEqualTo(active);
+    }
+
+    @Test
+    void subscribersLeaveAStandbyThatLags() {
+        Publisher active = cluster.getActivePublisher();
+        List<Publisher> standbys =
+                Stream.of(cluster.publishers).filter(peer -> !peer.isActive()).toList();
+        standbys.forEach(standby -> standby.node().byteNanos = 10_000);
+        for (int round = 0; round < 10; round++) {
+            LongStream.range(0, ENTITY_COUNT / 2).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
+            network.runForMillis(500);
+        }
+        assertThat(standbys).allMatch(standby -> standby.readMeter("subscriptions") == 0);
+        assertThat(cluster.indexes).allMatch(index -> index.getProofAgeNanos() < MILLISECONDS.toNanos(700));
+        standbys.forEach(standby -> standby.node().byteNanos = 0);
+        cluster.checkConvergence(20_000);
         assertThat(cluster.getActivePublisher()).isEqualTo(active);
     }
 

@@ -71,6 +71,16 @@ final class StreamTest {
     }
 
     @Test
+    void copiesResumeAfterManyRowsWithoutAny() {
+        loadSubscribers();
+        LongStream.range(0, 1000).forEach(id -> store.writeGroups(id, NEVER, CONTENT));
+        network.runForMillis(1_000);
+        LongStream.range(0, 1000).forEach(id -> store.writeGroups(id, NEVER, COUNTS));
+        cluster.checkConvergence(1_000);
+        assertThat(table.copyCount).isGreaterThan(980);
+    }
+
+    @Test
     void pausedTableReportsItsBacklogAndThenGetsEachOrdinalOnce() {
         cluster.limits = new TableLimits(1 << 30, 0);
         loadSubscribers();

@@ -18,6 +18,7 @@ import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.FetchPart;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.ShardState;

@@ -10,6 +10,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.backend.CommitTracker;
 import io.trimfan.store.backend.FetchPart;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreScan;

@@ -24,6 +24,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.StoreScan;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,5 +1,7 @@
 package io.trimfan.publisher.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.publisher.table.RowState;
@@ -16,11 +18,15 @@ import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A standby's subscription, which makes its table a copy of the active publisher's. */
 public final class ReplicaConsumer implements StreamConsumer {
     /** A pass may deliver new rows before it drops those that made room for them. */
     private static final int MEMORY_SLACK_DIVISOR = 20;
+
+    /** A block that took longer to arrive has waited behind others. */
+    private static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
 
     private final RowTable table;
     private final TableLimits limits;
@@ -28,27 +34,29 @@ public final class ReplicaConsumer implements StreamConsumer {
     private final Runnable changeListener;
     private final Consumer<RuntimeException> failureHandler;
     private final ShapeCodec.Decoder shapes = new ShapeCodec.Decoder();
-    private boolean isCatchingUp;
+    private final LongSupplier clock;
+    private long backlogNanos;
 
     /** {@code changeListener} runs after the table's history, batch or proofs have changed. */
     public ReplicaConsumer(
             RowTable table,
             TableLimits limits,
             int shardCount,
+            LongSupplier clock,
             Runnable changeListener,
             Consumer<RuntimeException> failureHandler) {
         this.table = table;
         this.limits = limits;
         this.shardCount = shardCount;
+        this.clock = clock;
+        backlogNanos = clock.getAsLong();
         this.changeListener = changeListener;
         this.failureHandler = failureHandler;
     }
 
-    /** Whether a backlog has been arriving since the last call. Old proofs are then no fault of the active publisher. */
-    public boolean pollCatchingUp() {
-        boolean wasCatchingUp = isCatchingUp;
-        isCatchingUp = false;
-        return wasCatchingUp;
+    /** Whether a backlog is arriving. Old proofs are then no fault of the active publisher. */
+    public boolean isCatchingUp() {
+        return clock.getAsLong() - backlogNanos < 2 * MAX_DELAY_NANOS;
     }
 
     @Override
@@ -87,7 +95,9 @@ public final class ReplicaConsumer implements StreamConsumer {
                     shardCount));
             return;
         }
-        isCatchingUp |= !progress.caughtUp() && !progress.position().isLive();
+        if (!progress.position().isLive()) {
+            backlogNanos = clock.getAsLong();
+        }
         table.applyChange(() -> {
             table.getReplication().setPosition(progress.position());
             if (progress.endsBatch() && (progress.caughtUp() || table.getProvenNanos() != null)) {
@@ -101,6 +111,9 @@ public final class ReplicaConsumer implements StreamConsumer {
 
     private void readEntries(WireReader reader, long clockOffsetNanos) {
         long nowNanos = reader.readSigned() + clockOffsetNanos;
+        if (clock.getAsLong() - nowNanos > MAX_DELAY_NANOS) {
+            backlogNanos = clock.getAsLong();
+        }
         EntryReader entries = new EntryReader(reader);
         table.growOrdinals(entries.getHeader().ordinalCount());
         for (int count = entries.getHeader().entryCount(); count > 0; count--) {

@@ -1,4 +1,4 @@
-/** The stream of full rows from the active publisher to a standby. */
+/** A standby's copy of the active publisher's table. */
 @NullMarked
 package io.trimfan.publisher.replica;
 

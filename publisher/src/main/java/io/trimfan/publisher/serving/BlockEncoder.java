@@ -3,7 +3,7 @@ package io.trimfan.publisher.serving;
 import io.trimfan.stream.subscriber.BatchIndex;
 
 /** Encodes one kind of subscription. Its caller holds the table's read lock. */
-public interface BlockEncoder {
+interface BlockEncoder {
     /** Returns the batches that decide which ordinals this subscriber needs. */
     BatchIndex getBatches();
 

@@ -1,7 +1,6 @@
 package io.trimfan.publisher.serving;
 
 import io.micrometer.core.instrument.Counter;
-import io.trimfan.publisher.replica.ReplicaEncoder;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.subscriber.Subscriber;

@@ -17,6 +17,11 @@ import java.util.Map;
 
 /** The rows of one of a leaf's tables. A row whose trimmed values equal those of the entity's previous row travels as a copy. */
 final class TableEncoder implements BlockEncoder {
+    /** A comparison doubles the cost of a row. After this many rows without a copy, only a sample is compared until one is found. */
+    private static final int MAX_FAILED_COMPARISON_COUNT = 128;
+
+    private static final int COMPARISON_INTERVAL = 16;
+
     /** Shapes that have the same features share {@code rows}. */
     private record Plan(RowTrimmer trimmer, RowCodec.RowEncoder rows) {}
 
@@ -30,6 +35,7 @@ final class TableEncoder implements BlockEncoder {
     private int knownBatch;
     private int passBatch;
     private int size;
+    private long rowsSinceCopy;
 
     TableEncoder(RowTable table, Signature signature, FrameSink sink) {
         this.table = table;
@@ -63,7 +69,7 @@ final class TableEncoder implements BlockEncoder {
         plan.trimmer.trimRow(table.getBytes(ordinal), table.getOffset(ordinal), values);
         long id = table.getId(ordinal);
         int source = table.getSourceOrdinal(ordinal);
-        if (knownBatch > 0 && hasEqualSource(source, id, plan, start)) {
+        if (knownBatch > 0 && source != RowTable.NO_ORDINAL && tryFindCopy(source, id, plan, start)) {
             values.setSize(start);
             copies.addCopy(ordinal, batch, id, table.getRevision(ordinal), source, table.getRevision(source));
         } else {
@@ -83,9 +89,18 @@ final class TableEncoder implements BlockEncoder {
         copies.sendBlock(table.getOrdinalCount(), frame, sink);
     }
 
+    private boolean tryFindCopy(int source, long id, Plan plan, int start) {
+        if (++rowsSinceCopy > MAX_FAILED_COMPARISON_COUNT && rowsSinceCopy % COMPARISON_INTERVAL != 0) {
+            return false;
+        }
+        boolean isCopy = hasEqualSource(source, id, plan, start);
+        rowsSinceCopy = isCopy ? 0 : rowsSinceCopy;
+        return isCopy;
+    }
+
     /** Whether the subscriber has a row of the entity at {@code source}, with the values that were written from {@code start}. */
     private boolean hasEqualSource(int source, long id, Plan plan, int start) {
-        RowShape shape = source == RowTable.NO_ORDINAL ? null : table.findShape(source);
+        RowShape shape = table.findShape(source);
         if (shape == null || table.getId(source) != id || getBatches().getBatch(source) > knownBatch) {
             return false;
         }

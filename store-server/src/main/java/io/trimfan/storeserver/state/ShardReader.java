@@ -5,7 +5,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.store.IdPage;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Proof;

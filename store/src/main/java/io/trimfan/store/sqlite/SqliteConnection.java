@@ -9,7 +9,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
-import io.trimfan.store.IdPage;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.WriteFence;

@@ -50,7 +50,7 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
     record SampleIds(Scope scope, int maxIdCount) implements Request<Reply.Sample> {}
 
     /**
-     * Lists the {@link io.trimfan.store.IdPage#SIZE} entities that follow {@code lastId} in the shard's own order, once the replica
+     * Lists the {@link io.trimfan.store.backend.IdPage#SIZE} entities that follow {@code lastId} in the shard's own order, once the replica
      * has applied {@code minIndex}. It needs protocol version 4.
      */
     record ListIds(long minIndex, Scope scope, @Nullable Long lastId) implements Request<Reply.Sample> {}

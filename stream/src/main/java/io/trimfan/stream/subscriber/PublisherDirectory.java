@@ -74,12 +74,14 @@ public final class PublisherDirectory {
         return entryByAddress.values().stream().anyMatch(entry -> entry.status == null && entry.lastFailure == null);
     }
 
-    /** Returns a ready publisher of the highest epoch. Rendezvous hashing spreads the nodes over those of one epoch. */
+    /** Returns a ready publisher of the highest epoch, if possible one without lag. Rendezvous hashing spreads the nodes over them. */
     public @Nullable String selectAddress(Predicate<PublisherStatus> filter) {
         return entryByAddress.values().stream()
                 .filter(entry -> entry.status != null && entry.status.ready() && filter.test(entry.status))
                 .max(Comparator.comparing((Entry entry) ->
                                 Objects.requireNonNull(entry.status).history().selectLatest())
+                        .thenComparing(
+                                entry -> !Objects.requireNonNull(entry.status).lagging())
                         .thenComparingLong(entry -> entry.weight))
                 .map(entry -> entry.address)
                 .orElse(null);

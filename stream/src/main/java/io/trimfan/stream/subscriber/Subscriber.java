@@ -18,8 +18,8 @@ public final class Subscriber {
 
     private static final Logger logger = LoggerFactory.getLogger(Subscriber.class);
 
-    /** The publisher's frames are the heartbeat. Pings only keep the clock's offset recent. */
-    private static final int PING_TICK_COUNT = 8;
+    /** Keeps the clock's offset recent, and the connection open while the publisher has no batch. */
+    private static final int PING_TICK_COUNT = 5;
 
     private final PublisherDirectory directory;
     private final StreamConsumer consumer;

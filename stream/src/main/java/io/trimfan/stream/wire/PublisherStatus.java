@@ -6,5 +6,6 @@ package io.trimfan.stream.wire;
  * @param instanceId identifies one run of one publisher
  * @param active whether it follows the store, and not another publisher
  * @param ready whether it has a whole table to serve
+ * @param lagging whether it is a standby whose proofs are old
  */
-public record PublisherStatus(long instanceId, boolean active, boolean ready, History history) {}
+public record PublisherStatus(long instanceId, boolean active, boolean ready, boolean lagging, History history) {}

@@ -1,9 +1,9 @@
-package io.trimfan.store;
+package io.trimfan.store.backend;
 
 import org.jspecify.annotations.Nullable;
 
 /**
- * A part of {@link FeatureStore#listIds}.
+ * A part of {@link io.trimfan.store.FeatureStore#listIds}.
  *
  * @param ids may be empty, repeat earlier ones, and include entities without a row
  * @param nextCursor null after the last page

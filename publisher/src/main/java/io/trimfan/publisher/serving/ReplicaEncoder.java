@@ -1,6 +1,5 @@
-package io.trimfan.publisher.replica;
+package io.trimfan.publisher.serving;
 
-import io.trimfan.publisher.serving.BlockEncoder;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.resident.RowShape;
 import io.trimfan.stream.subscriber.BatchIndex;
@@ -12,9 +11,9 @@ import io.trimfan.stream.wire.WireWriter;
 
 /**
  * Everything about the changed ordinals, with their batches, so that a standby can continue any subscription. An entry has the
- * state, its batch, optionally the content, and the expiry time. {@link ReplicaConsumer} reads it.
+ * state, its batch, optionally the content, and the expiry time. {@code ReplicaConsumer} reads it.
  */
-public final class ReplicaEncoder implements BlockEncoder {
+final class ReplicaEncoder implements BlockEncoder {
     private final RowTable table;
     private final FrameSink sink;
     private final ShapeCodec.Encoder shapes;
@@ -23,7 +22,7 @@ public final class ReplicaEncoder implements BlockEncoder {
     private int knownBatch;
     private long nowNanos;
 
-    public ReplicaEncoder(RowTable table, FrameSink sink) {
+    ReplicaEncoder(RowTable table, FrameSink sink) {
         this.table = table;
         this.sink = sink;
         shapes = new ShapeCodec.Encoder(sink);
