@@ -7,6 +7,6 @@ directories, as with unmounted volumes. When their disks were back, every model 
 
 **Fix.** The fix is undone.
 
-**Test.** `ReturningRegistryDiskTest.startWithEmptyDirectoriesDoesNotReplaceIntactDisks`.
+**Test.** `ReturningRegistryDiskTest.registryCreatedOnEmptyDirectoriesDoesNotReplaceIntactDisks`.
 
 **Cost.** K323 needed another fix.

@@ -9,6 +9,6 @@ and got them back one at a time. Every model was gone. In another run, one membe
 **Fix.** A member with content neither follows nor votes beside a member of another cluster. A restarted member of an unused cluster
 archives its log.
 
-**Test.** `ReturningRegistryDiskTest.startWithEmptyDirectoriesDoesNotReplaceIntactDisks`, with six restarts of the empty registry.
+**Test.** `ReturningRegistryDiskTest.registryCreatedOnEmptyDirectoriesDoesNotReplaceIntactDisks`, with six restarts of the empty registry.
 
 **Cost.** The first member that gets its volume back is not ready until the others have restarted.

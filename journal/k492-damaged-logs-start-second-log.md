@@ -1,13 +1,15 @@
-# K492: a shard whose three logs are gone starts an empty one (open)
+# K492: a shard whose three logs are gone started an empty one
 
 **Found by** an independent tester (a model) of the fixes to voters. One voter lost its disk, and the first entry of both others was damaged
 before any snapshot. The shard was healthy and empty, and a listener deleted the last copy.
 
-**Cause.** Ratis truncates a damaged log, and an original disk may start one.
+**Cause.** Ratis truncates a damaged log, and an original disk could start one.
 
-**Fix.** None was built. Refusing a disk whose term is above 0 would stop a new shard that is interrupted in its first election, which takes
+**Fix.** A node starts a log only between [`admin create-store`](explicit-creation.md) and the first commit that it sees.
+
+**Rejected.** Refusing a disk whose term is above 0 would stop a new shard that is interrupted in its first election, which takes
 one fault instead of three.
 
-**Test.** `VoteGuardTest.originalDiskThatHasLostItsEntriesStartsNoLog`, expected to fail.
+**Tests.** `StoreCreationTest.votersThatHaveLostTheirEntriesStartNoLogEvenIfTheCommandIsRepeated` and `VoteGuardTest.diskThatHasLostItsEntriesStartsNoLog`.
 
 **Cost.** None.

@@ -1,4 +1,6 @@
 # Three registry members, three store nodes, two publishers, two or more roots and two partitions.
+# The registry and the store stay unready until 'admin create-registry' and 'admin create-store' have run once. No Job runs
+# them, since a later apply would repeat it on volumes that are empty by mistake.
 # docs/operations.md gives the steps, and says what was checked.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization

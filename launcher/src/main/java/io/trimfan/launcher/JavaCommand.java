@@ -31,6 +31,11 @@ public final class JavaCommand {
         return command;
     }
 
+    /** Returns the command of {@code trimfan ARGUMENTS}, for a run that is too short to gain from the optimizing compiler. */
+    static List<String> createCliCommand(List<String> arguments) {
+        return createCommand("cli", MAIN_CLASS, List.of("-XX:TieredStopAtLevel=1"), arguments);
+    }
+
     static String getJdkProgram(String name) {
         return Path.of(System.getProperty("java.home"), "bin", name).toString();
     }

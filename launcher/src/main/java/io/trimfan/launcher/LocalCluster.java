@@ -10,10 +10,15 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.node.PortAllocator;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.CreationRequest;
+import io.trimfan.registry.admin.StoreRecordAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
+import io.trimfan.store.FeatureStore;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.store.replicated.StoreStatusClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -94,6 +99,7 @@ public final class LocalCluster implements AutoCloseable {
             LocalCluster cluster = new LocalCluster(layout, ports, true);
             cluster.claim = StartClaim.acquire(layout.getDirectory());
             cluster.takeOwnership();
+            cluster.requestRegistryCreation();
             return cluster;
         } catch (RuntimeException e) {
             ports.close();
@@ -135,13 +141,18 @@ public final class LocalCluster implements AutoCloseable {
             takeOwnership();
         }
         try {
+            // An earlier first start may have been killed. Only its last step writes the cluster file. No later start
+            // creates a registry or a store, since empty directories then mean that data is missing.
+            boolean isFirstStart = isNew || !Files.exists(getClusterFilePath());
             // No store node is ready before the other voters run.
             forEachNode(node -> launchNode(node.id()), NodeRole.FEATURE_STORE);
-            startRoles(NodeRole.REGISTRY);
-            // An earlier first start may have been killed. Only its last step writes the cluster file.
-            boolean isFirstStart = isNew || !Files.exists(getClusterFilePath());
             if (isFirstStart) {
-                createPartitions();
+                requestRegistryCreation();
+            }
+            startRoles(NodeRole.REGISTRY);
+            if (isFirstStart) {
+                createStore();
+                initializeRegistry();
             }
             forEachNode(node -> waitUntilReady(node.id()), NodeRole.FEATURE_STORE);
             storeLoader.run();
@@ -187,10 +198,51 @@ public final class LocalCluster implements AutoCloseable {
                 roles);
     }
 
-    private void createPartitions() {
+    /** Does what {@code admin create-registry} does, without waiting for the members. */
+    public void requestRegistryCreation() {
+        try {
+            Path dataDirectory =
+                    getDataDirectory(getNodes(NodeRole.REGISTRY).getFirst().id());
+            new CreationRequest(Files.createDirectories(dataDirectory)).createFile();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Runs {@code admin create-store} on the launched store nodes, if there are any, and returns once they are ready. */
+    void createStore() {
+        if (getNodes(NodeRole.FEATURE_STORE).isEmpty()) {
+            return;
+        }
+        Path logFile = directory.getLogFile("create-store");
+        ProcessBuilder builder = new ProcessBuilder(commands.createStoreCreationCommand())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile());
+        // The variable may name another cluster.
+        builder.environment().remove("TRIMFAN_CLUSTER");
+        Process command = Processes.startAttached(builder);
+        try {
+            // Unlike the command, this fails as soon as a node exits.
+            forEachNode(node -> waitUntilReady(node.id()), NodeRole.FEATURE_STORE);
+            if (command.onExit().join().exitValue() != 0) {
+                throw new TrimfanException(
+                        Code.UNAVAILABLE, "'admin create-store' failed: %s", Files.readString(logFile));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            command.destroyForcibly();
+        }
+    }
+
+    private void initializeRegistry() {
         ClusterFile file = getClusterFile();
         try (RegistryClient registry = RegistryClient.connect(file.registry(), file.loadCredentials())) {
             new TopologyAdmin(registry).addPartitions(layout.spec().listPartitions());
+            if (!getNodes(NodeRole.FEATURE_STORE).isEmpty()) {
+                new StoreRecordAdmin(registry)
+                        .recordNewStore(FeatureStore.assignStoreId(file.featureStore(), file.loadCredentials()));
+            }
         }
     }
 
@@ -220,7 +272,7 @@ public final class LocalCluster implements AutoCloseable {
                 NodeStatus status = StoreStatusClient.fetchStatus(
                         getNode(id).address(), getClusterFile().loadCredentials());
                 voters.set(status.selectVoters());
-                // A node that is still loading its replica reports the founding voters.
+                // A node that is still loading its replica reports the initial voters.
                 return status.role() != NodeStatus.RaftRole.STARTING || status.storeId() == null;
             } catch (TrimfanException _) {
                 return false;

@@ -165,6 +165,14 @@ final class NodeCommands {
                 arguments.toList());
     }
 
+    List<String> createStoreCreationCommand() {
+        return JavaCommand.createCliCommand(new Arguments()
+                .addAll(List.of("admin", "create-store", "--timeout=600s"))
+                .add("--feature-store", createStoreUri(ProxiedLink.EXTERNAL_CLIENT))
+                .add("--credentials", layout.getSecrets().findCredentialsFile())
+                .toList());
+    }
+
     private String formatStoreMember(Node node) {
         return layout.getAdvertisedAddress(node).getHost() + ":"
                 + Joiner.on(':').join(node.ports());

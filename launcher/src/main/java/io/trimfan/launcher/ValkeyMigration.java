@@ -122,7 +122,7 @@ public final class ValkeyMigration {
         List<String> nodeIds = layout.spec().listNodeIds(NodeRole.FEATURE_STORE);
         servers.register(() -> nodeIds.forEach(cluster::stopNode));
         nodeIds.forEach(cluster::launchNode);
-        nodeIds.forEach(cluster::waitUntilReady);
+        cluster.createStore();
         return cluster.getClusterFile();
     }
 

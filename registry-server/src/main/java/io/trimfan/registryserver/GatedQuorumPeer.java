@@ -1,6 +1,7 @@
 package io.trimfan.registryserver;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.registry.admin.CreationRequest;
 import io.trimfan.registryserver.VotingGate.Decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -48,10 +50,11 @@ final class GatedQuorumPeer extends QuorumPeer {
     private final AtomicLong electionCount = new AtomicLong();
     private volatile long electionZxid; // Other threads must not read the database, which synchronization replaces.
     private volatile ClusterStatus clusterStatus;
+    private volatile long creationMillis;
     private volatile boolean isVerified;
     private volatile boolean mayVote;
     private volatile long backoffMillis;
-    private List<Integer> loggedUnreachableIds = List.of();
+    private String loggedWaitReason = "";
     private List<Integer> loggedConflictingIds = List.of();
 
     GatedQuorumPeer(RegistryOptions options, StatusExchange statusExchange, QuorumOverride override)
@@ -88,8 +91,13 @@ final class GatedQuorumPeer extends QuorumPeer {
         return clusterStatus;
     }
 
-    /** {@code status} is what a quorum serves. */
-    void recordCommittedCluster(ClusterStatus status) throws IOException {
+    LogOrigin getOrigin() {
+        return new LogOrigin(options.id(), creationMillis, new CreationRequest(options.dataDirectory()).isPresent());
+    }
+
+    /** The arguments describe what a quorum serves. */
+    void recordCommittedCluster(ClusterStatus status, long servedCreationMillis) throws IOException {
+        creationMillis = servedCreationMillis;
         new CommittedClusterFile(options.dataDirectory()).writeRecord(status.cluster());
         clusterStatus = status.withCommitted(true);
     }
@@ -157,6 +165,7 @@ final class GatedQuorumPeer extends QuorumPeer {
 
     private void readLogPosition() {
         electionZxid = super.getLastLoggedZxid();
+        creationMillis = LogOrigin.readCreationMillis(getZkDb().getDataTree());
         ClusterStatus logged = ClusterStatus.readStatus(options.id(), getZkDb().getDataTree());
         try {
             clusterStatus = logged.withCommitted(
@@ -222,6 +231,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         MemberStatus self = getMemberStatus();
         List<MemberStatus> reachable = new ArrayList<>();
         List<ClusterStatus> clusters = new ArrayList<>();
+        List<LogOrigin> origins = new ArrayList<>();
         List<Integer> unreachableIds = new ArrayList<>();
         List<ClusterStatus> servingClusters = new ArrayList<>();
         for (int memberId = 1; memberId <= options.members().size(); memberId++) {
@@ -229,11 +239,14 @@ final class GatedQuorumPeer extends QuorumPeer {
             ClusterStatus cluster = memberId == self.id() || status == null
                     ? clusterStatus
                     : statusExchange.fetchClusterStatus(memberId);
-            if (status == null || cluster == null) {
+            LogOrigin origin =
+                    memberId == self.id() || status == null ? getOrigin() : statusExchange.fetchOrigin(memberId);
+            if (status == null || cluster == null || origin == null) {
                 unreachableIds.add(memberId);
             } else {
                 reachable.add(status);
                 clusters.add(cluster);
+                origins.add(origin);
                 if (status.serving()) {
                     servingClusters.add(cluster);
                 }
@@ -245,26 +258,53 @@ final class GatedQuorumPeer extends QuorumPeer {
             return Decision.WAIT;
         }
         if (servingClusters.stream().anyMatch(clusterStatus::mayDivergeFrom)
-                || isBlockedByOtherCluster(reachable, clusters)) {
+                || isBlockedByOtherCluster(reachable, clusters, origins)) {
             return Decision.WAIT;
         }
+        boolean mayCreate = origins.stream().anyMatch(LogOrigin::creationRequested)
+                && clusters.stream().noneMatch(ClusterStatus::hasCluster);
         Decision decision =
-                VotingGate.makeDecision(self, reachable, options.members().size());
-        if (decision == Decision.WAIT && !unreachableIds.isEmpty() && !unreachableIds.equals(loggedUnreachableIds)) {
-            loggedUnreachableIds = unreachableIds;
-            LOGGER.info(
-                    "No leader: waiting for members {}, which may have later changes. If they are lost, see"
-                            + " 'trimfan admin force-quorum --help'",
-                    unreachableIds);
+                VotingGate.makeDecision(self, reachable, options.members().size(), mayCreate);
+        if (decision == Decision.WAIT && !mayCreate) {
+            logWaitReason(reachable, unreachableIds);
         }
         return decision;
     }
 
-    /** A member of another cluster may lead or win the election, unless this member's own cluster has a leader. */
-    private boolean isBlockedByOtherCluster(List<MemberStatus> reachable, List<ClusterStatus> clusters) {
-        List<Integer> conflictingIds = clusters.stream()
-                .filter(clusterStatus::conflictsWith)
-                .map(ClusterStatus::id)
+    private void logWaitReason(List<MemberStatus> reachable, List<Integer> unreachableIds) {
+        List<Integer> emptyIds = reachable.stream()
+                .filter(member -> !member.hasLog())
+                .map(MemberStatus::id)
+                .toList();
+        String reason = "";
+        if (!unreachableIds.isEmpty()) {
+            reason =
+                    "waiting for members %s, which may have later changes. If they are lost, see 'trimfan admin force-quorum --help'"
+                            .formatted(unreachableIds);
+        } else if (emptyIds.size() == reachable.size()) {
+            reason =
+                    "every data directory is empty. Mount the members' volumes, or for a new registry run 'trimfan admin create-registry'";
+        } else if (reachable.size() - emptyIds.size() <= reachable.size() / 2) {
+            reason =
+                    "members %s have empty data directories. Mount their volumes, or if those are lost, see 'trimfan admin force-quorum --help'"
+                            .formatted(emptyIds);
+        }
+        if (!reason.isEmpty() && !reason.equals(loggedWaitReason)) {
+            loggedWaitReason = reason;
+            LOGGER.info("No leader: {}", reason);
+        }
+    }
+
+    /** A member of another cluster, or with an unrelated log, may lead or win the election, unless this member's log has a leader. */
+    private boolean isBlockedByOtherCluster(
+            List<MemberStatus> reachable, List<ClusterStatus> clusters, List<LogOrigin> origins) {
+        LogOrigin ownOrigin = getOrigin();
+        List<Integer> conflictingIds = Stream.concat(
+                        clusters.stream().filter(clusterStatus::conflictsWith).map(ClusterStatus::id),
+                        origins.stream()
+                                .filter(other -> clusterStatus.hasContent() && ownOrigin.isUnrelatedTo(other))
+                                .map(LogOrigin::id))
+                .distinct()
                 .toList();
         List<Integer> servingIds = reachable.stream()
                 .filter(MemberStatus::serving)
@@ -276,8 +316,8 @@ final class GatedQuorumPeer extends QuorumPeer {
         if (!conflictingIds.equals(loggedConflictingIds)) {
             loggedConflictingIds = conflictingIds;
             LOGGER.warn(
-                    "Not joining: this member has cluster {}, and members {} have another. Restart the members that have"
-                            + " the wrong cluster with their own volumes, or with empty data directories",
+                    "Not joining: this member has cluster {}, and members {} have another, or another restore of it. Restart the members that have"
+                            + " the wrong one with their own volumes, or with empty data directories",
                     clusterStatus.cluster().clusterId(),
                     conflictingIds);
         }
@@ -307,7 +347,8 @@ final class GatedQuorumPeer extends QuorumPeer {
             }
         }
         if (decision == Decision.VOTE_BY_OVERRIDE) {
-            // An unreachable member may have led an epoch that no voter saw. Reusing its zxids would corrupt that
+            // An unreachable member or a missing disk may have led an epoch that no voter saw. Reusing its zxids would
+            // corrupt that
             // member if it returned, so the next leader's epoch skips ahead to the time in minutes.
             try {
                 setAcceptedEpoch(Math.max(

@@ -12,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 
 /**
- * An operator's permission to form a quorum without the unreachable members. It is a file that a member consumes once it
+ * An operator's permission to form a quorum without the logs of the unreachable or empty members. It is a file that a member consumes once it
  * is in a quorum, because a flag would stay in a service definition and disable the gate for good. The file counts only
  * while its command holds a lock, so a command that is killed leaves no permission behind.
  */

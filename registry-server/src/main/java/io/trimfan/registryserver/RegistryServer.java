@@ -11,6 +11,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.AdminServer;
 import io.trimfan.node.Metrics;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.CreationRequest;
 import io.trimfan.registry.admin.RecoveryAdmin;
 import io.trimfan.registry.storage.EpochReports;
 import io.trimfan.registry.storage.RegistryPaths;
@@ -68,7 +69,9 @@ public final class RegistryServer implements AutoCloseable {
         Thread.ofPlatform().name("registry-peer").start(() -> runPeer(config));
         CompletableFuture.anyOf(peer.getStartFuture(), termination).join();
         Thread.setDefaultUncaughtExceptionHandler(handler);
-        // This one goes first, so that a member with a status is never taken for one of an earlier release.
+        // These two go first, so that a member with a status is never taken for one of an earlier release.
+        adminServer.addEndpoint(
+                StatusExchange.ORIGIN_PATH, nonce -> statusExchange.createResponse(peer.getOrigin(), nonce));
         adminServer.addEndpoint(
                 StatusExchange.CLUSTER_PATH, nonce -> statusExchange.createResponse(peer.getClusterStatus(), nonce));
         adminServer.addEndpoint(
@@ -134,6 +137,7 @@ public final class RegistryServer implements AutoCloseable {
                         handledTrigger = trigger;
                         recordCommittedCluster();
                         isInitialized = true;
+                        new CreationRequest(options.dataDirectory()).deleteFile();
                         if (peer.isServing() && (isOverridden || !override.isPresent())) {
                             override.deleteFile();
                         }
@@ -176,7 +180,9 @@ public final class RegistryServer implements AutoCloseable {
         // A server that is stopping applies its uncommitted changes to the tree, so a client must confirm the record.
         try (RegistryClient client = connectClient()) {
             if (client.getSession().runTransaction(Transaction::getCluster).equals(status.cluster())) {
-                peer.recordCommittedCluster(status);
+                peer.recordCommittedCluster(
+                        status,
+                        LogOrigin.readCreationMillis(server.getZKDatabase().getDataTree()));
             }
         } catch (TrimfanException e) {
             LOGGER.warn("Reading the cluster's epoch will be retried: {}", e.getMessage());

@@ -19,12 +19,14 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges {@link MemberStatus} and {@link ClusterStatus} over the admin ports, which are unauthenticated. So a response carries an HMAC of the
- * request's nonce and the status, keyed by the admin token.
+ * Exchanges {@link MemberStatus}, {@link ClusterStatus} and {@link LogOrigin} over the admin ports, which are unauthenticated. So a response carries an HMAC of the
+ * request's nonce and the status, keyed by the admin token. A member refuses a response with an unknown key, so
+ * each release adds an endpoint instead.
  */
 final class StatusExchange {
     static final String PATH = "/member";
     static final String CLUSTER_PATH = "/cluster";
+    static final String ORIGIN_PATH = "/origin";
 
     private static final int TIMEOUT_MILLIS = 2000;
     private static final int MAX_RESPONSE_SIZE = 1024;
@@ -60,6 +62,18 @@ final class StatusExchange {
             return fetchVerified(memberId, CLUSTER_PATH, ClusterStatus.class, ClusterStatus::id);
         } catch (FileNotFoundException _) {
             return ClusterStatus.createEmpty(memberId);
+        } catch (IOException | TrimfanException _) {
+            return null;
+        }
+    }
+
+    /** As {@link #fetchClusterStatus}. */
+    @Nullable
+    LogOrigin fetchOrigin(int memberId) {
+        try {
+            return fetchVerified(memberId, ORIGIN_PATH, LogOrigin.class, LogOrigin::id);
+        } catch (FileNotFoundException _) {
+            return new LogOrigin(memberId, LogOrigin.NONE, false);
         } catch (IOException | TrimfanException _) {
             return null;
         }

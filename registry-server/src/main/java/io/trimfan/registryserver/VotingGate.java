@@ -10,6 +10,8 @@ import java.util.List;
  *
  * <p>So it follows an established leader without voting. If there is none, all members compare their logs, and exactly
  * a quorum of them vote, among them the one with the longest log. No election can then succeed without that log.
+ *
+ * <p>An empty majority may only lack its volumes, so it votes only on an operator's command.
  */
 final class VotingGate {
     enum Decision {
@@ -18,19 +20,24 @@ final class VotingGate {
         VOTE,
         /** Less than a quorum has the longest log, so a longer one may have been lost. Starts a new epoch. */
         VOTE_AFTER_POSSIBLE_LOSS,
-        /** An unreachable member may have a longer log. Starts a new epoch. */
+        /** An unreachable member or a missing disk may have a longer log. Starts a new epoch. */
         VOTE_BY_OVERRIDE
     }
 
     private VotingGate() {}
 
-    /** Returns the decision for {@code self}, which is one of {@code reachable}. */
-    static Decision makeDecision(MemberStatus self, List<MemberStatus> reachable, int memberCount) {
+    /**
+     * Returns the decision for {@code self}, which is one of {@code reachable}.
+     *
+     * @param mayCreate whether an operator has requested a new registry, and none of {@code reachable} has a cluster
+     */
+    static Decision makeDecision(MemberStatus self, List<MemberStatus> reachable, int memberCount, boolean mayCreate) {
         if (reachable.stream().anyMatch(MemberStatus::serving)) {
             return Decision.FOLLOW;
         }
         int quorumSize = memberCount / 2 + 1;
-        boolean isComplete = reachable.size() == memberCount;
+        boolean isComplete = reachable.size() == memberCount
+                && (mayCreate || reachable.stream().filter(MemberStatus::hasLog).count() >= quorumSize);
         boolean isOverridden =
                 reachable.size() >= quorumSize && reachable.stream().anyMatch(MemberStatus::overridden);
         if (!isComplete && !isOverridden) {

@@ -17,6 +17,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.admin.CatalogAdmin;
+import io.trimfan.registry.admin.CreationRequest;
 import io.trimfan.registry.admin.ModelAdmin;
 import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
@@ -52,6 +53,7 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
     private final List<RegistryClient> clients = new CopyOnWriteArrayList<>();
     private RegistryOptions options;
     private RegistryServer server;
+    private boolean isEmpty = true;
     private String chroot = "/" + UUID.randomUUID();
 
     public static ChangeRequest createRequest() {
@@ -140,8 +142,13 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
         chroot = "/" + UUID.randomUUID();
     }
 
+    /** Creates a new registry at the first start and after {@link #deleteData}. */
     public void startServer() throws IOException {
         server = RegistryServer.start(options);
+        if (isEmpty) {
+            new CreationRequest(options.dataDirectory()).createFile();
+            isEmpty = false;
+        }
         await().until(server::isReady);
     }
 
@@ -151,6 +158,7 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
 
     public void deleteData() throws IOException {
         MoreFiles.deleteRecursively(options.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        isEmpty = true;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.trimfan.node.Credentials;
+import io.trimfan.registry.admin.CreationRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ class RegistryServerTest {
                 new MemberAddress("127.0.0.1", reservePortUntilExit(), reservePortUntilExit(), reservePortUntilExit());
         RegistryOptions options = new RegistryOptions(
                 1, directory, "127.0.0.1", reservePortUntilExit(), List.of(member), Credentials.NONE);
+        new CreationRequest(directory).createFile();
         try (RegistryServer server = RegistryServer.start(options)) {
             await().atMost(Duration.ofSeconds(60)).until(server::isReady);
 

@@ -13,7 +13,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VotingGateTest {
     private static final MemberStatus EMPTY = new MemberStatus(1, 0, 0, false, false, false);
@@ -21,38 +20,57 @@ class VotingGateTest {
 
     @Test
     void restartedMemberWaitsForUnreachableMemberUnlessOverridden() {
-        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, LAGGING), 3)).isEqualTo(Decision.WAIT);
+        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, LAGGING), 3, false))
+                .isEqualTo(Decision.WAIT);
         MemberStatus overridden = new MemberStatus(2, 1, 10, true, false, true);
-        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, overridden), 3))
+        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, overridden), 3, false))
                 .isEqualTo(Decision.VOTE_BY_OVERRIDE);
-        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, overridden), 5))
+        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, overridden), 5, false))
                 .isEqualTo(Decision.WAIT);
     }
 
     @Test
     void restartedMemberFollowsEstablishedLeaderWithoutVoting() {
         MemberStatus leader = new MemberStatus(3, 1, 20, true, true, false);
-        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, leader), 3)).isEqualTo(Decision.FOLLOW);
+        assertThat(VotingGate.makeDecision(EMPTY, List.of(EMPTY, leader), 3, false))
+                .isEqualTo(Decision.FOLLOW);
     }
 
     @Test
     void newEpochIsRequiredUnlessQuorumHasLongestLog() {
         MemberStatus equal = new MemberStatus(3, 1, 10, false, false, false);
-        assertThat(VotingGate.makeDecision(equal, List.of(EMPTY, LAGGING, equal), 3))
+        assertThat(VotingGate.makeDecision(equal, List.of(EMPTY, LAGGING, equal), 3, false))
                 .isEqualTo(Decision.VOTE);
         MemberStatus stale = new MemberStatus(3, 1, 5, false, false, false);
-        assertThat(VotingGate.makeDecision(stale, List.of(EMPTY, LAGGING, stale), 3))
+        assertThat(VotingGate.makeDecision(stale, List.of(EMPTY, LAGGING, stale), 3, false))
                 .isEqualTo(Decision.VOTE_AFTER_POSSIBLE_LOSS);
     }
 
+    /** K463. The two disks may only be unmounted, and have changes that the lagging member lacks. */
     @Test
-    @ExpectedToFail("K463: two disks that were not mounted look like one stale disk and one lagging member")
-    void laggingMemberThatLedEmptyOnesDoesNotOutvoteTheirReturningDisks() {
-        MemberStatus lagging = new MemberStatus(1, 2, (2L << 32) + 1, false, false, false);
-        MemberStatus first = new MemberStatus(2, 1, (1L << 32) + 20, false, false, false);
-        MemberStatus second = new MemberStatus(3, 1, (1L << 32) + 20, false, false, false);
-        assertThat(VotingGate.makeDecision(lagging, List.of(lagging, first, second), 3))
+    void laggingMemberLeadsEmptyOnesOnlyByOverride() {
+        MemberStatus secondEmpty = new MemberStatus(3, 0, 0, false, false, false);
+        List<MemberStatus> members = List.of(EMPTY, LAGGING, secondEmpty);
+        for (MemberStatus member : members) {
+            assertThat(VotingGate.makeDecision(member, members, 3, false)).isEqualTo(Decision.WAIT);
+        }
+
+        MemberStatus overridden = new MemberStatus(2, 1, 10, true, false, true);
+        assertThat(VotingGate.makeDecision(secondEmpty, List.of(EMPTY, overridden, secondEmpty), 3, false))
+                .isEqualTo(Decision.VOTE_BY_OVERRIDE);
+    }
+
+    @Test
+    void emptyMembersVoteOnlyForARequestedCreationThatAllTakePartIn() {
+        List<MemberStatus> members = IntStream.of(1, 2, 3)
+                .mapToObj(id -> new MemberStatus(id, 0, 0, false, false, false))
+                .toList();
+
+        assertThat(VotingGate.makeDecision(members.getLast(), members, 3, false))
                 .isEqualTo(Decision.WAIT);
+        assertThat(VotingGate.makeDecision(members.getLast(), members.subList(1, 3), 3, true))
+                .isEqualTo(Decision.WAIT);
+        assertThat(VotingGate.makeDecision(members.getLast(), members, 3, true)).isEqualTo(Decision.VOTE);
     }
 
     @Property(seed = "1", tries = 2000)
@@ -71,9 +89,11 @@ class VotingGateTest {
                         false,
                         random.nextBoolean()))
                 .toList();
+        // An empty majority votes only on an operator's command.
+        boolean isCreation = members.stream().filter(MemberStatus::hasLog).count() < quorumSize;
         List<MemberStatus> voters = members.stream()
-                .filter(member ->
-                        member.verified() || VotingGate.makeDecision(member, members, memberCount) != Decision.WAIT)
+                .filter(member -> member.verified()
+                        || VotingGate.makeDecision(member, members, memberCount, isCreation) != Decision.WAIT)
                 .toList();
         assertThat(voters).hasSize(quorumSize);
         assertThat(Collections.max(voters, MemberStatus.LOG_ORDER))

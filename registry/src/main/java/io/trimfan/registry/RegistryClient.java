@@ -7,6 +7,7 @@ import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Names;
 import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.storage.BlobStore;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class RegistryClient implements AutoCloseable {
     private final RegistrySession session;
     private final NodeRegistration registration;
     private final List<ClusterWatcher> watchers = new CopyOnWriteArrayList<>();
+    private final List<StoreWatcher> storeWatchers = new CopyOnWriteArrayList<>();
 
     private RegistryClient(RegistrySession session) {
         this.session = session;
@@ -50,6 +53,17 @@ public final class RegistryClient implements AutoCloseable {
     /** Like {@link #watchCluster}, with only the topology, the publishers and the deployment that {@code partition} serves. */
     public void watchPartition(String partition, Consumer<ClusterState> listener) {
         watchers.add(new ClusterWatcher(session, Names.checkName("partition", partition), listener));
+    }
+
+    /**
+     * Returns a supplier, which never blocks, of what the registry currently allows with a feature store.
+     *
+     * @param storeIdReader returns that store's ID. It may block, and is called again if it throws.
+     */
+    public Supplier<StoreAccess> watchStoreAccess(Supplier<String> storeIdReader) {
+        StoreWatcher watcher = new StoreWatcher(session, storeIdReader);
+        storeWatchers.add(watcher);
+        return watcher::getAccess;
     }
 
     /** Starts an epoch if the registry has lost these records, which this node or a peer follows. Never blocks. */
@@ -118,6 +132,7 @@ public final class RegistryClient implements AutoCloseable {
     @Override
     public void close() {
         watchers.forEach(ClusterWatcher::close);
+        storeWatchers.forEach(StoreWatcher::close);
         registration.close();
         session.close();
     }

@@ -85,7 +85,7 @@ public final class RootServer implements AutoCloseable {
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         registry = RegistryClient.connect(node.registry(), node.credentials());
-        store = FeatureStore.open(options.featureStore(), node.credentials());
+        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreAccess);
         workers = new EventLoops("worker", node.threadCount());
         senders = new SenderPool(node.threadCount());
         List<WorkerRuntime> runtimes = workers.getSchedulers().stream()
@@ -143,7 +143,7 @@ public final class RootServer implements AutoCloseable {
             RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), engine, store, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
-        while (!engine.isReady()) {
+        while (!engine.isReady() || !store.getAccess().allowsReads()) {
             Thread.sleep(Duration.ofMillis(10));
         }
         waitForFeed(feedDeadlineNanos);

@@ -1,5 +1,6 @@
 package io.trimfan.storeserver;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
 import io.trimfan.core.Json;
@@ -43,20 +44,30 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** The store's ID derives from {@code founderDiskIds}, which is empty until the node has joined a store. */
+    /** The store's ID derives from {@code initialDiskIds}, which is empty until the node has joined a store. */
     private record Document(
-            int version, int nodeId, int shard, int founderCount, UUID diskId, List<UUID> founderDiskIds) {}
+            int version,
+            int nodeId,
+            int shard,
+            @JsonProperty("founder_count") int initialVoterCount,
+            UUID diskId,
+            @JsonProperty("founder_disk_ids") List<UUID> initialDiskIds) {}
 
     private final StoreNodeOptions options;
     private final Path identityFile;
+    /** Exists from {@code admin create-store} until the shard's first commit. Only a node that has it starts a log. */
+    private final Path creationFile;
+
     private final FileChannel lockChannel;
     private volatile Document document;
     private volatile @Nullable NodeIdentity identity;
+    private volatile boolean isCreationPending;
 
     DataDirectory(StoreNodeOptions options) throws IOException {
         this.options = options;
         Path root = Files.createDirectories(options.dataDirectory());
         identityFile = root.resolve("identity.json");
+        creationFile = root.resolve("creation-pending");
         lockChannel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lockChannel.tryLock() == null) {
@@ -70,7 +81,7 @@ final class DataDirectory implements AutoCloseable {
             }
             Document stored = readDocument(identityFile, options);
             UUID loggedStoreId =
-                    stored == null || stored.founderDiskIds.isEmpty() ? findLoggedStoreId(root.resolve("raft")) : null;
+                    stored == null || stored.initialDiskIds.isEmpty() ? findLoggedStoreId(root.resolve("raft")) : null;
             if (loggedStoreId == null) {
                 document = stored != null ? stored : writeDocument(identityFile, options, UUID.randomUUID(), List.of());
                 identity = deriveIdentity(options, document);
@@ -80,6 +91,7 @@ final class DataDirectory implements AutoCloseable {
                 identity = createIdentity(options, loggedStoreId);
                 LOG.warn("{} names no store, so this node is {}, by its log and its options", identityFile, identity);
             }
+            isCreationPending = Files.exists(creationFile);
         } catch (IOException | RuntimeException e) {
             lockChannel.close();
             throw e;
@@ -127,17 +139,17 @@ final class DataDirectory implements AutoCloseable {
         StoreMember self = options.self();
         if (stored.nodeId != self.id()
                 || stored.shard != self.shard()
-                || stored.founderCount != options.founders().size()) {
+                || stored.initialVoterCount != options.initialVoters().size()) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "%s belongs to id=%d in shard=%d with %d members, but the options give id=%d in shard=%d with %d members",
                     options.dataDirectory(),
                     stored.nodeId,
                     stored.shard,
-                    stored.founderCount,
+                    stored.initialVoterCount,
                     self.id(),
                     self.shard(),
-                    options.founders().size());
+                    options.initialVoters().size());
         }
         return stored;
     }
@@ -151,19 +163,19 @@ final class DataDirectory implements AutoCloseable {
         }
     }
 
-    private static Document createDocument(StoreNodeOptions options, UUID diskId, List<UUID> founderDiskIds) {
+    private static Document createDocument(StoreNodeOptions options, UUID diskId, List<UUID> initialDiskIds) {
         return new Document(
                 FORMAT_VERSION,
                 options.self().id(),
                 options.self().shard(),
-                options.founders().size(),
+                options.initialVoters().size(),
                 diskId,
-                founderDiskIds);
+                initialDiskIds);
     }
 
-    private static Document writeDocument(Path file, StoreNodeOptions options, UUID diskId, List<UUID> founderDiskIds)
+    private static Document writeDocument(Path file, StoreNodeOptions options, UUID diskId, List<UUID> initialDiskIds)
             throws IOException {
-        Document written = createDocument(options, diskId, founderDiskIds);
+        Document written = createDocument(options, diskId, initialDiskIds);
         Path temporaryFile = file.resolveSibling("identity.tmp");
         SnapshotFiles.syncFile(Files.write(temporaryFile, Json.toBytes(Envelope.of(Json.MAPPER.valueToTree(written)))));
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -172,10 +184,10 @@ final class DataDirectory implements AutoCloseable {
     }
 
     private static @Nullable NodeIdentity deriveIdentity(StoreNodeOptions options, Document document) {
-        return document.founderDiskIds.isEmpty()
+        return document.initialDiskIds.isEmpty()
                 ? null
                 : createIdentity(
-                        options, StoreJoin.Store.of(document.founderDiskIds).id());
+                        options, StoreJoin.Store.of(document.initialDiskIds).id());
     }
 
     private static NodeIdentity createIdentity(StoreNodeOptions options, UUID storeId) {
@@ -191,8 +203,8 @@ final class DataDirectory implements AutoCloseable {
         return document.diskId;
     }
 
-    List<UUID> getFounderDiskIds() {
-        return document.founderDiskIds;
+    List<UUID> getInitialDiskIds() {
+        return document.initialDiskIds;
     }
 
     @Nullable
@@ -200,11 +212,53 @@ final class DataDirectory implements AutoCloseable {
         return identity;
     }
 
-    void joinStore(StoreJoin.Store store) throws IOException {
-        if (store.founderDiskIds().isEmpty()) {
+    boolean isCreationPending() {
+        return isCreationPending;
+    }
+
+    /** Makes this empty disk one of those that a new store starts with. {@code initialDiskIds} is in order of node ID. */
+    synchronized void createStore(List<UUID> initialDiskIds) throws IOException {
+        if (identity != null) {
+            throw new TrimfanException(Code.FAILED_PRECONDITION, "this is already %s", identity);
+        }
+        if (initialDiskIds.size() != document.initialVoterCount
+                || initialDiskIds.indexOf(getDiskId()) != document.nodeId - 1) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "node %d has disk %s and %d members, but the new store has the disks %s",
+                    document.nodeId,
+                    getDiskId(),
+                    document.initialVoterCount,
+                    initialDiskIds);
+        }
+        // The next call syncs the directory.
+        Files.write(creationFile, new byte[0]);
+        isCreationPending = true;
+        writeIdentity(StoreJoin.Store.of(initialDiskIds));
+    }
+
+    synchronized void finishCreation() throws IOException {
+        if (isCreationPending) {
+            Files.deleteIfExists(creationFile);
+            SnapshotFiles.syncFile(options.dataDirectory());
+            isCreationPending = false;
+        }
+    }
+
+    /** Joins an existing store, or completes the identity of a node that has taken it from its log. */
+    synchronized void joinStore(StoreJoin.Store store) throws IOException {
+        if (document.initialDiskIds.isEmpty()) {
+            // A crash in createStore may have left the file.
+            finishCreation();
+            writeIdentity(store);
+        }
+    }
+
+    private void writeIdentity(StoreJoin.Store store) throws IOException {
+        if (store.initialDiskIds().isEmpty()) {
             Files.createDirectories(getRaftDirectory().resolve(store.id().toString()));
         } else {
-            document = writeDocument(identityFile, options, getDiskId(), store.founderDiskIds());
+            document = writeDocument(identityFile, options, getDiskId(), store.initialDiskIds());
         }
         identity = createIdentity(options, store.id());
         LOG.info("This is {}", identity);

@@ -1,7 +1,7 @@
 package io.trimfan.storeserver;
 
 import com.google.common.base.Throwables;
-import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -9,11 +9,9 @@ import io.trimfan.core.change.ChangeRule;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
-import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.raft.AppliedIndexFile;
-import io.trimfan.storeserver.raft.CreationGuard;
 import io.trimfan.storeserver.raft.DivergedReplicaException;
 import io.trimfan.storeserver.raft.PeerMonitor;
 import io.trimfan.storeserver.raft.PeerState;
@@ -46,6 +44,8 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private static final int FAILURES_BEFORE_DISCARD = 2;
     private static final long MIN_FREE_BYTES = 32 << 20;
+    private static final String EMPTY_DISK_DETAIL =
+            "the disk is empty: waiting for two nodes of this shard to join their store. For a new store, run 'trimfan admin create-store'";
 
     private final StoreNodeOptions options;
     private final DataDirectory directory;
@@ -53,8 +53,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final PeerClient peers;
     private final ReplicaEvents events;
     private final PeerMonitor monitor;
-    private final CreationGuard creationGuard;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final RateLimiter emptyDiskLogLimiter = RateLimiter.create(1.0 / 60);
     private final AtomicLong generation = new AtomicLong();
     private final Thread thread =
             Thread.ofPlatform().name("store-supervisor").daemon().unstarted(this::superviseReplica);
@@ -90,7 +90,6 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.events = events;
         monitor = new PeerMonitor(
                 options, peers, events, new ShardClock(options.self().id(), wallClock));
-        creationGuard = new CreationGuard(options.founders().size(), Ticker.systemTicker());
     }
 
     void start() {
@@ -110,16 +109,17 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void runStep() throws IOException {
         NodeIdentity identity = directory.findIdentity();
         if (identity == null) {
-            StoreJoin.Store store = StoreJoin.selectStore(
-                    options, directory.getDiskId(), monitor.fetchAllStates(getPeerState()), overridden);
+            StoreJoin.Store store = StoreJoin.selectStore(options, monitor.fetchAllStates(getPeerState()), overridden);
             if (store != null) {
                 directory.joinStore(store);
+            } else if (emptyDiskLogLimiter.tryAcquire()) {
+                LOG.info("Not ready, because {}", EMPTY_DISK_DETAIL);
             }
             return;
         }
-        if (directory.getFounderDiskIds().isEmpty()
-                && !monitor.getFounderDiskIds().isEmpty()) {
-            directory.joinStore(StoreJoin.Store.of(monitor.getFounderDiskIds()));
+        if (directory.getInitialDiskIds().isEmpty()
+                && !monitor.getInitialDiskIds().isEmpty()) {
+            directory.joinStore(StoreJoin.Store.of(monitor.getInitialDiskIds()));
         }
         if (replica == null && (failure == null || System.nanoTime() - lastTransitionNanos > REOPEN_DELAY.toNanos())) {
             openReplica(identity);
@@ -127,6 +127,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         RaftReplica current = replica;
         if (current != null) {
             current.maintainReplica(isLowOnSpace());
+            if (current.getProofs().findProof() != null) {
+                directory.finishCreation();
+            }
         }
         monitor.startRound(identity, this::getPeerState, current == null ? (_, _) -> {} : current::onRoundProgress);
     }
@@ -154,39 +157,21 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         failure = null;
         lastTransitionNanos = System.nanoTime();
-        RaftReplica opened = loadReplica(identity);
+        RaftReplica opened = new RaftReplica(
+                options,
+                identity,
+                directory.isCreationPending(),
+                directory.getRaftDirectory(),
+                directory.getRowsDirectory(),
+                peers,
+                monitor,
+                events);
         synchronized (this) {
             if (overridden) {
                 opened.overrideGuard();
             }
             overridden = false;
             replica = opened;
-        }
-    }
-
-    /** A node that may have replaced a founder keeps polling meanwhile, for the founders' {@link CreationGuard}. */
-    private RaftReplica loadReplica(NodeIdentity identity) throws IOException {
-        CountDownLatch loadSignal = new CountDownLatch(1);
-        if (identity.nodeId() > options.founders().size()) {
-            Thread.ofPlatform().name("store-poller").daemon().start(() -> {
-                while (!Uninterruptibles.awaitUninterruptibly(loadSignal, POLL_INTERVAL)) {
-                    monitor.startRound(identity, this::getPeerState, (_, _) -> {});
-                }
-            });
-        }
-        try {
-            boolean isOriginalDisk = directory.getFounderDiskIds().contains(directory.getDiskId());
-            return new RaftReplica(
-                    options,
-                    identity,
-                    isOriginalDisk,
-                    directory.getRaftDirectory(),
-                    directory.getRowsDirectory(),
-                    peers,
-                    monitor,
-                    events);
-        } finally {
-            loadSignal.countDown();
         }
     }
 
@@ -248,10 +233,6 @@ final class ReplicaSupervisor implements AutoCloseable {
         return monitor;
     }
 
-    CreationGuard getCreationGuard() {
-        return creationGuard;
-    }
-
     PeerState getPeerState() {
         RaftReplica current = replica;
         // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower
@@ -260,13 +241,13 @@ final class ReplicaSupervisor implements AutoCloseable {
         return new PeerState(
                 status,
                 directory.getDiskId(),
-                directory.getFounderDiskIds(),
+                directory.getInitialDiskIds(),
                 current == null ? null : current.findLogState(),
                 isLowOnSpace(),
                 monitor.getClock().getOwnMillis(),
                 ChangeRule.VERSION,
                 monitor.findSilenceMs(status.leaderId()),
-                creationGuard.blocksCreation());
+                directory.isCreationPending());
     }
 
     NodeStatus getStatus() {
@@ -276,7 +257,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         NodeIdentity identity = directory.findIdentity();
         String detail =
-                Objects.requireNonNullElse(failure, identity != null ? PeerState.LOADING_DETAIL : describeEmptyDisk());
+                Objects.requireNonNullElse(failure, identity != null ? PeerState.LOADING_DETAIL : EMPTY_DISK_DETAIL);
         return new NodeStatus(
                 identity == null ? null : identity.storeId(),
                 options.self().id(),
@@ -291,15 +272,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 -1,
                 null,
                 detail,
-                options.founders());
-    }
-
-    private String describeEmptyDisk() {
-        StoreMember voter = creationGuard.findPollingVoter();
-        return voter == null
-                ? "the disk is empty: waiting for all members to create the store, or for two nodes of this shard to join it"
-                : "the disk is empty: waiting for two nodes of this shard to join the store of node %d at %s; put that address in --members, or stop that node to create a new store"
-                        .formatted(voter.id(), voter.formatAddress());
+                options.initialVoters());
     }
 
     @Override

@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreNode implements AutoCloseable {
     private final Closer resources = Closer.create();
     private final ReplicaEvents events;
+    private final DataDirectory directory;
     private final ReplicaSupervisor supervisor;
     private final LocalReplica replica;
     private final StoreNodeOptions options;
@@ -51,7 +54,7 @@ public final class StoreNode implements AutoCloseable {
             PrometheusMeterRegistry registry = Metrics.createRegistry();
             Tags tags = Tags.of("shard", Integer.toString(self.shard()));
             events = ReplicaEvents.register(registry, tags);
-            DataDirectory directory = new DataDirectory(options);
+            directory = new DataDirectory(options);
             resources.register(directory::close);
             PeerClient peers = new PeerClient(options.credentials());
             resources.register(peers::close);
@@ -120,9 +123,10 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public byte[] handleCall(PeerMethod method, byte[] body) throws IOException {
             return switch (method) {
-                case GET_STATE -> {
-                    supervisor.getCreationGuard().recordPoll(body);
-                    yield Json.toBytes(supervisor.getPeerState());
+                case GET_STATE -> Json.toBytes(supervisor.getPeerState());
+                case CREATE_STORE -> {
+                    directory.createStore(List.of(Json.parse(body, UUID[].class, "the disk IDs")));
+                    yield new byte[0];
                 }
                 case REQUEST_VOTE -> replica.getReplica().getReceiver().handleVoteRequest(body);
                 case APPEND_ENTRIES -> replica.getReplica().getReceiver().handleAppend(body);

@@ -58,7 +58,7 @@ final class AddressChangeTest {
         store.moveNode(4);
         if (changesMembersOption) {
             store.stopNodes(1, 3);
-            store.overwriteFounderAddress(2, 4);
+            store.overwriteInitialVoterAddress(2, 4);
             store.startNodes(1, 3);
         }
 
@@ -78,7 +78,7 @@ final class AddressChangeTest {
     void theOldVoterReturnsAsAListenerAfterItsAddressIsOverwritten() throws IOException {
         replaceVoter();
         store.stopNodes(1, 3, 4);
-        store.overwriteFounderAddress(2, 4);
+        store.overwriteInitialVoterAddress(2, 4);
 
         store.startNodes(1, 3, 4, 2);
 

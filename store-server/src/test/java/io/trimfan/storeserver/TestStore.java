@@ -46,8 +46,8 @@ public final class TestStore implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path directory;
-    private final List<StoreMember> originalFounders;
-    private List<StoreMember> founders;
+    private final List<StoreMember> originalVoters;
+    private List<StoreMember> initialVoters;
     private final Map<Integer, StoreMember> members = new HashMap<>();
     private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Long> freeBytesByNodeId = new ConcurrentHashMap<>();
@@ -56,12 +56,13 @@ public final class TestStore implements AutoCloseable {
     private long snapshotBytes = 256 << 20;
     private boolean voteGuard = true;
 
-    public TestStore(Path directory, int founderCount) {
+    public TestStore(Path directory, int initialVoterCount) {
         this.directory = directory;
-        founders = StoreNodeOptions.parseFounders(
-                Stream.generate(TestStore::allocateAddress).limit(founderCount).toList());
-        originalFounders = founders;
-        founders.forEach(founder -> members.put(founder.id(), founder));
+        initialVoters = StoreNodeOptions.parseInitialVoters(Stream.generate(TestStore::allocateAddress)
+                .limit(initialVoterCount)
+                .toList());
+        originalVoters = initialVoters;
+        initialVoters.forEach(initialVoter -> members.put(initialVoter.id(), initialVoter));
     }
 
     private static String allocateAddress() {
@@ -80,16 +81,16 @@ public final class TestStore implements AutoCloseable {
         this.snapshotBytes = snapshotBytes;
     }
 
-    /** Gives a node that is not a founder a new {@code --advertise} from its next start on. */
+    /** Gives a node that is not an initial voter a new {@code --advertise} from its next start on. */
     void moveNode(int nodeId) {
         members.remove(nodeId);
     }
 
-    /** Writes the address of {@code nodeId} over that of {@code founderId} in {@code --members} for the next starts of all other nodes. */
-    void overwriteFounderAddress(int founderId, int nodeId) {
+    /** Writes the address of {@code nodeId} over that of {@code initialVoterId} in {@code --members} for the next starts of all other nodes. */
+    void overwriteInitialVoterAddress(int initialVoterId, int nodeId) {
         String address = getOptions(nodeId).self().formatAddress();
-        founders = StoreNodeOptions.parseFounders(founders.stream()
-                .map(founder -> founder.id() == founderId ? address : founder.formatAddress())
+        initialVoters = StoreNodeOptions.parseInitialVoters(initialVoters.stream()
+                .map(initialVoter -> initialVoter.id() == initialVoterId ? address : initialVoter.formatAddress())
                 .toList());
     }
 
@@ -132,7 +133,7 @@ public final class TestStore implements AutoCloseable {
         StoreMember self = members.computeIfAbsent(nodeId, _ -> StoreMember.parse(nodeId, 0, allocateAddress(), false));
         return new StoreNodeOptions(
                 self,
-                self.voter() && !founders.contains(self) ? originalFounders : founders,
+                self.voter() && !initialVoters.contains(self) ? originalVoters : initialVoters,
                 getDirectory(nodeId),
                 "127.0.0.1",
                 credentials,
@@ -141,14 +142,22 @@ public final class TestStore implements AutoCloseable {
                 voteGuard);
     }
 
-    /** Starts the founders, and waits until they can write. */
+    /** Starts the initial voters, creates the store if all of them are empty, and waits until they can write. */
     public void startAll() throws IOException {
-        int[] nodeIds = founders.stream().mapToInt(StoreMember::id).toArray();
+        int[] nodeIds = initialVoters.stream().mapToInt(StoreMember::id).toArray();
         startNodes(nodeIds);
+        if (IntStream.of(nodeIds).allMatch(nodeId -> getStatus(nodeId).storeId() == null)) {
+            createStore();
+        }
         awaitWritable(nodeIds);
     }
 
-    /** An ID above the founders' is a listener of shard 0. */
+    @CanIgnoreReturnValue
+    StoreCreation.Result createStore() {
+        return StoreCreation.createStore(ReplicatedUri.parse(getUri()), credentials, TIMEOUT, _ -> {});
+    }
+
+    /** An ID above the initial voters' is a listener of shard 0. */
     public void startNodes(int... nodeIds) throws IOException {
         for (int nodeId : nodeIds) {
             nodes.put(
@@ -243,8 +252,8 @@ public final class TestStore implements AutoCloseable {
     }
 
     public String getUri() {
-        return founders.stream()
-                .map(founder -> founder.host() + ":" + founder.port())
+        return initialVoters.stream()
+                .map(initialVoter -> initialVoter.host() + ":" + initialVoter.port())
                 .collect(Collectors.joining(",", "trimfan://", ""));
     }
 

@@ -22,6 +22,7 @@ final class ThreadFailureTest {
             // Awaitility would put the handler back after its wait, and so hide that Ratis replaces it.
             TestStore store = new TestStore(Path.of(arguments[0]), 1);
             store.startNodes(1);
+            store.createStore();
             while (!store.getStatus(1).writable()) {
                 Thread.sleep(20);
             }

@@ -11,10 +11,10 @@ import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections around the joint configuration in which listener 4 replaces a voter. */
 final class VoterReplacementTest {
@@ -171,24 +170,10 @@ final class VoterReplacementTest {
                 .succeedsWithin(TestStore.TIMEOUT);
     }
 
+    /** K404. */
     @Test
-    void emptyFoundersReportTheNewVoterThatPollsThem() throws IOException {
+    void emptyInitialVotersCreateNoSecondStoreWhileTheNewVoterIsDown() throws IOException {
         replaceVoter(store.awaitLeader());
-        store.awaitStatus(4, NodeStatus::voting);
-        store.stopNodes(1, 2, 3);
-        store.eraseDisk(1);
-
-        store.startNodes(1);
-
-        String address = store.getOptions(4).self().formatAddress();
-        store.awaitStatus(1, status -> status.detail().contains("the store of node 4 at " + address));
-    }
-
-    @Test
-    @ExpectedToFail("K404: empty founders cannot detect a voter that is down")
-    void emptyFoundersCreateNoSecondStoreWhileTheNewVoterIsDown() throws IOException {
-        replaceVoter(store.awaitLeader());
-        UUID storeId = store.getStatus(4).storeId();
         store.stopNodes(1, 2, 3, 4);
         for (int nodeId : List.of(1, 2, 3)) {
             store.eraseDisk(nodeId);
@@ -196,8 +181,12 @@ final class VoterReplacementTest {
 
         store.startNodes(1, 2, 3);
 
-        store.awaitStatus(1, status -> status.storeId() != null);
-        assertThat(store.getStatus(1).storeId()).isEqualTo(storeId);
+        // Earlier releases created one after 2 s.
+        await().during(Duration.ofSeconds(4))
+                .atMost(TestStore.TIMEOUT)
+                .until(() ->
+                        IntStream.of(1, 2, 3).allMatch(id -> store.getStatus(id).storeId() == null));
+        assertThat(store.getStatus(1).detail()).contains("admin create-store");
     }
 
     private void replaceVoter(int oldId) {

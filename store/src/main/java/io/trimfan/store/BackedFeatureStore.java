@@ -11,6 +11,7 @@ import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
@@ -28,6 +29,7 @@ import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.feed.ChangeListener;
 import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.feed.GatedListener;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +54,26 @@ final class BackedFeatureStore implements FeatureStore {
      */
     private final SecureRandom random = new SecureRandom();
     private final StoreBackend backend;
+    private final Supplier<StoreAccess> access;
     private final LayoutCache layouts;
     private final List<FeedThread> feeds = new CopyOnWriteArrayList<>();
     private final ChangeWriter writer;
 
-    BackedFeatureStore(StoreBackend backend) {
+    BackedFeatureStore(StoreBackend backend, Supplier<StoreAccess> access) {
+        this.access = access;
         this.backend = backend;
         layouts = new LayoutCache(backend);
         writer = backend.createWriter(layouts);
+    }
+
+    @Override
+    public String fetchStoreId() {
+        return backend.fetchStoreId();
+    }
+
+    @Override
+    public StoreAccess getAccess() {
+        return access.get();
     }
 
     @Override
@@ -83,6 +98,11 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     private List<FetchPart<List<RowRead>>> fetchRows(List<EntityKey> keys, boolean linearizable) {
+        StoreAccess currentAccess = getAccess();
+        if (!currentAccess.allowsReads()) {
+            return FetchPart.startPartsByScope(
+                    keys, (_, _) -> CompletableFuture.failedFuture(currentAccess.createRefusal()));
+        }
         return backend.fetchRows(keys, linearizable).stream()
                 .map(part -> new FetchPart<>(
                         part.indexes(),
@@ -105,6 +125,7 @@ final class BackedFeatureStore implements FeatureStore {
     public CompletableFuture<List<RowRead>> fetchReportedRows(Scope scope, long[] ids) {
         return startOperation(() -> {
             checkScope(scope);
+            getAccess().checkReads();
             List<EntityKey> keys = EntityKey.listKeys(scope, ids);
             return backend.fetchReportedRows(keys)
                     .thenCompose(rows -> new RowDecoder(layouts, keys::get, rows).decodeRows());
@@ -115,6 +136,7 @@ final class BackedFeatureStore implements FeatureStore {
     public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
         return startOperation(() -> {
             checkScope(scope);
+            getAccess().checkReads();
             return backend.listIds(scope, shard, cursor);
         });
     }
@@ -126,6 +148,7 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public StoreScan openScan() {
+        getAccess().checkReads();
         return backend.openScan();
     }
 
@@ -237,6 +260,7 @@ final class BackedFeatureStore implements FeatureStore {
             Scope scope, int entityCount, IntFunction<RowChange> changeFactory) {
         return startOperation(() -> {
             checkScope(scope);
+            getAccess().checkWrites();
             if (entityCount > MAX_BATCH_SIZE) {
                 throw new TrimfanException(
                         Code.TOO_LARGE, "a batch has %d entities, the limit is %d", entityCount, MAX_BATCH_SIZE);
@@ -264,7 +288,8 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public boolean subscribe(ChangeListener listener) {
-        FeedThread feed = backend.startFeed(listener);
+        FeedThread feed =
+                backend.startFeed(new GatedListener(listener, () -> getAccess().allowsReads()));
         return feed != null && feeds.add(feed);
     }
 

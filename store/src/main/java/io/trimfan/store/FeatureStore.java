@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
@@ -24,6 +25,8 @@ import io.trimfan.store.valkey.ClusterConnection;
 import io.trimfan.store.valkey.ValkeyBackend;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +50,27 @@ public interface FeatureStore extends AutoCloseable {
      * or {@code redis[s]://HOST:PORT}. A valid URI holds no secret. Only the first kind uses {@code credentials}.
      */
     static FeatureStore open(String uri, Credentials credentials) {
-        return new BackedFeatureStore(openBackend(uri, credentials));
+        return open(uri, credentials, _ -> () -> StoreAccess.READ_WRITE);
+    }
+
+    /**
+     * Opens a store whose rows a node will serve. While its {@link #getAccess access} forbids them, fetches and writes fail, and
+     * the change feed sends no proof.
+     *
+     * @param accessWatcher receives {@link #fetchStoreId}; normally {@code RegistryClient::watchStoreAccess}
+     */
+    static FeatureStore open(
+            String uri, Credentials credentials, Function<Supplier<String>, Supplier<StoreAccess>> accessWatcher) {
+        StoreBackend backend = openBackend(uri, credentials);
+        return new BackedFeatureStore(backend, accessWatcher.apply(backend::fetchStoreId));
+    }
+
+    /** Returns the {@link #fetchStoreId ID} of the store at {@code uri}, which from then on does not depend on the URI. */
+    static String assignStoreId(String uri, Credentials credentials) {
+        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials)) {
+            backend.saveStoreId();
+            return backend.fetchStoreId();
+        }
     }
 
     /**
@@ -83,6 +106,15 @@ public interface FeatureStore extends AutoCloseable {
             case StoreUri.Valkey valkey -> ValkeyBackend.open(valkey);
         };
     }
+
+    /**
+     * Blocks. A replicated store has a random ID. Any other has its address as its ID, as of the first {@link #assignStoreId}, so one
+     * that is emptied or restored in place keeps it.
+     */
+    String fetchStoreId();
+
+    /** Never blocks. A node must not answer from cached rows unless this allows reads. */
+    StoreAccess getAccess();
 
     /** Returns the row of each ID, with every write that was acknowledged before this call, or null if there is no such entity. */
     CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);

@@ -53,8 +53,8 @@ class ReturningRegistryDiskTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 6})
-    void startWithEmptyDirectoriesDoesNotReplaceIntactDisks(int restartCount) throws IOException {
-        startAllMembers();
+    void registryCreatedOnEmptyDirectoriesDoesNotReplaceIntactDisks(int restartCount) throws IOException {
+        createRegistry();
         restartAllMembers(restartCount);
 
         restartWithEarlierDisks(MEMBERS.subList(0, 2));
@@ -64,7 +64,7 @@ class ReturningRegistryDiskTest {
 
     @Test
     void lostDiskThatReturnsDoesNotReplaceLaterChanges() throws IOException {
-        startAllMembers();
+        createRegistry();
         cluster.runCommand("partition", "add", "after-loss");
 
         restoreEarlierDisks(MEMBERS.subList(0, 1));
@@ -87,7 +87,7 @@ class ReturningRegistryDiskTest {
 
     @Test
     void lostDiskThatReturnsDoesNotReplaceARestoredRegistry() throws IOException {
-        startAllMembers();
+        createRegistry();
         cluster.runCommand("admin", "restore", getBackupFile());
         cluster.runCommand("partition", "add", "after-loss");
         waitUntilClusterIsRecorded();
@@ -96,6 +96,63 @@ class ReturningRegistryDiskTest {
 
         assertThat(listPartitions()).contains("before-loss", "after-loss");
         assertThat(processes.getDataDirectory(MEMBERS.getFirst())).isDirectoryContaining("glob:**superseded-*");
+    }
+
+    /** K463. */
+    @Test
+    void emptyMajorityBeginsNothingWithoutACommand() throws IOException {
+        MEMBERS.forEach(processes::launchNode);
+        assertNoQuorumAfterLogLine("every data directory is empty");
+
+        restoreEarlierDisks(MEMBERS.subList(0, 1));
+        MEMBERS.forEach(processes::launchNode);
+        processes.requestRegistryCreation();
+        assertNoQuorumAfterLogLine("members [2, 3] have empty data directories");
+
+        Cli.runCommand("admin", "force-quorum", "--data-directory", processes.getDataDirectory(MEMBERS.getFirst()))
+                .assertSuccess();
+        MEMBERS.forEach(processes::waitUntilReady);
+        assertThat(listPartitions()).contains("before-loss");
+
+        // The operator has chosen this history, so it also outlasts the two disks.
+        cluster.runCommand("partition", "add", "after-loss");
+        restartWithEarlierDisks(MEMBERS.subList(1, 3));
+        assertThat(listPartitions()).contains("before-loss", "after-loss");
+    }
+
+    /** K463. Either log may be the one to keep, and their lengths are unrelated. */
+    @Test
+    void diskOfAnAbandonedRestoreDoesNotReplaceTheOriginalDisks() throws IOException {
+        createRegistry();
+        cluster.runCommand("admin", "restore", getBackupFile());
+        cluster.runCommand("partition", "add", "abandoned");
+
+        restoreEarlierDisks(MEMBERS.subList(0, 2));
+        MEMBERS.forEach(processes::launchNode);
+        assertNoQuorumAfterLogLine("another restore of it");
+
+        processes.killNode(MEMBERS.getLast());
+        MoreFiles.deleteRecursively(
+                processes.getDataDirectory(MEMBERS.getLast()), RecursiveDeleteOption.ALLOW_INSECURE);
+        startAllMembers();
+        assertThat(listPartitions()).containsExactly("before-loss");
+    }
+
+    private void assertNoQuorumAfterLogLine(String text) {
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> Files.readString(processes.getLogFile(MEMBERS.getFirst()))
+                        .contains(text));
+        await().during(Duration.ofSeconds(3))
+                .atMost(TestCluster.TIMEOUT)
+                .until(() -> MEMBERS.stream().noneMatch(processes::isReady));
+    }
+
+    private void createRegistry() throws IOException {
+        MEMBERS.forEach(processes::launchNode);
+        Path dataDirectory = Files.createDirectories(processes.getDataDirectory(MEMBERS.getFirst()));
+        Cli.runCommand("admin", "create-registry", "--data-directory", dataDirectory)
+                .assertSuccess();
+        MEMBERS.forEach(processes::waitUntilReady);
     }
 
     /** Members poll for their cluster, and may not be killed before they have seen it. */

@@ -80,9 +80,7 @@ class RollingRestartTest {
                 TestCluster.start(1, spec -> spec.rootCount(2).featureStore(new StoreSpec.External(oldUri)))) {
             SampleData.deployModel(cluster);
             JsonNode revisions = cluster.scoreJson(SampleData.REQUEST).get("candidate_revisions");
-            await().atMost(TestCluster.TIMEOUT)
-                    .ignoreExceptions()
-                    .until(() -> fetchMetrics(adminPort).contains("trimfan_store_writable{shard=\"0\"} 1"));
+            cluster.runCommand("admin", "create-store", "--feature-store=" + newUri);
             Path clusterDirectory = cluster.getProcesses().getSpec().directory();
             Path manifest = clusterDirectory.resolve("state/nodes.yaml");
 
@@ -90,6 +88,7 @@ class RollingRestartTest {
                 cluster.runCommand("features", "copy", "--from=" + oldUri, "--to=" + newUri);
                 Files.writeString(manifest, Files.readString(manifest).replace(oldUri, newUri));
                 restartRoots(cluster, LocalCluster.open(clusterDirectory));
+                cluster.runCommand("admin", "switch-store", "--to=" + newUri);
             });
 
             assertThat(fetchMetrics(adminPort)).containsPattern("trimfan_store_rows_read_total\\S* [1-9]");

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,31 @@ class StartHostTest {
     }
 
     @Test
+    void createsTheRegistryAndTheStoreOnlyOnRequest() throws Exception {
+        Files.writeString(directory.resolve("bin/trimfan"), "#!/bin/sh\necho \"$*\"\n");
+        Files.writeString(directory.resolve("layout.sh"), "registry_hosts=(g1 g2 g3)\nstore_hosts=(v1 v2 v3)\n");
+        Path logFile = directory.resolve("logs/create.log");
+
+        runScript("layout.sh", "g1", "data", "logs");
+        runScript("--create", "layout.sh", "g2", "data", "logs");
+        runScript("--create", "layout.sh", "g1", "data", "logs");
+
+        await().atMost(TestCluster.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(Files.readAllLines(logFile))
+                        .satisfiesExactly(
+                                line -> assertThat(line)
+                                        .startsWith("admin create-registry --data-directory data/registry"),
+                                line -> assertThat(line).startsWith("admin create-store --cluster logs/cluster.yaml")));
+    }
+
+    private void runScript(String... arguments) throws IOException, InterruptedException {
+        ProcessBuilder builder = new ProcessBuilder(SCRIPT).directory(directory.toFile());
+        builder.command().addAll(List.of(arguments));
+        Programs.runProgram(builder);
+    }
+
+    @Test
     void refusesAnUnknownHost() {
         assertThatThrownBy(() -> startStoreNode("l")).hasMessageContaining("assigns no node to the host 'l'");
     }
@@ -95,8 +121,7 @@ class StartHostTest {
     }
 
     private ProcessHandle startNode(String host, String role) throws IOException, InterruptedException {
-        Programs.runProgram(
-                new ProcessBuilder(SCRIPT, "layout.sh", host, "data", "logs").directory(directory.toFile()));
+        runScript("layout.sh", host, "data", "logs");
         long pid = Long.parseLong(
                 Files.readString(directory.resolve("logs/" + role + ".pid")).strip());
         await().atMost(TestCluster.TIMEOUT)

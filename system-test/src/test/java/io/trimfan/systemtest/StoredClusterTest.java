@@ -170,6 +170,7 @@ class StoredClusterTest {
             MoreFiles.deleteRecursively(directory.resolve("cluster/state").resolve(id));
             processes.launchNode(id);
         }
+        processes.requestRegistryCreation();
         memberIds.forEach(processes::waitUntilReady);
 
         cluster.runCommand("admin", "restore", directory.resolve("registry.zip"));

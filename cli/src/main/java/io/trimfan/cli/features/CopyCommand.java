@@ -3,10 +3,14 @@ package io.trimfan.cli.features;
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.cli.option.UncheckedOption;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.ingest.transfer.EntityCounts;
 import io.trimfan.ingest.transfer.StoreMove;
 import io.trimfan.ingest.transfer.StoreTransfer;
 import io.trimfan.node.Credentials;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.StoreRecordAdmin;
+import io.trimfan.store.FeatureStore;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,13 +67,36 @@ final class CopyCommand implements Runnable {
         EntityCounts counts = keepsSourceWritable
                 ? StoreTransfer.copyStores(List.of(source), sourceCredentials, target, targetCredentials)
                 : StoreMove.moveStore(source, sourceCredentials, target, targetCredentials);
+        boolean isRecorded = !keepsSourceWritable
+                && cluster.isSelected()
+                && recordCopy(source, sourceCredentials, target, targetCredentials);
         output.printResult(counts, () -> {
             output.printLine("Copied and verified %s.", counts);
             if (!keepsSourceWritable) {
                 output.printLine(
                         "The source now refuses writes. To keep using it, run 'trimfan admin resume-store-writes'.");
             }
+            if (isRecorded) {
+                output.printLine("Restart the roots with the new URI, and then run 'trimfan admin switch-store'.");
+            }
         });
         cluster.recordStoreInRegistry(target);
+    }
+
+    /** Lets the cluster's roots read the target too, if the source is its store. */
+    private boolean recordCopy(
+            String source, Credentials sourceCredentials, String target, Credentials targetCredentials) {
+        try (RegistryClient registry = cluster.connectRegistry()) {
+            StoreRecordAdmin admin = new StoreRecordAdmin(registry);
+            return (cluster.isClusterStore(sourceUri) || admin.findRecord().isPresent())
+                    && admin.recordCopy(
+                            FeatureStore.assignStoreId(source, sourceCredentials),
+                            FeatureStore.assignStoreId(target, targetCredentials));
+        } catch (TrimfanException e) {
+            cluster.printWarning(
+                    "the registry has not recorded the copy, so run 'trimfan admin switch-store --prepare' before you move a root: "
+                            + e.getMessage());
+            return false;
+        }
     }
 }

@@ -89,7 +89,7 @@ final class DeleteCommand implements Callable<Integer> {
         }
         try (FeatureStore store = target.openExistingStore();
                 Closer closer = Closer.create()) {
-            target.startWitness(store, /* allowsUnchecked= */ true, closer);
+            target.prepareWrites(store, /* allowsUnchecked= */ true, closer);
             Result result = files.isEmpty() ? deleteIds(store) : deleteFileRows(store);
             output.printResult(result, () -> {
                 output.printLine(

@@ -129,7 +129,7 @@ final class LoadCommand implements Callable<Integer> {
                 Closer closer = Closer.create();
                 ProgressBar progressBar = new ProgressBar(command.commandLine())) {
             if (store != null) {
-                target.startWitness(store, /* allowsUnchecked= */ catalogFile != null, closer);
+                target.prepareWrites(store, /* allowsUnchecked= */ catalogFile != null, closer);
             }
             summary = FeatureLoader.loadFiles(
                     files.getPaths(), catalog, options, store, this::selectRowsPerSecond, progressBar);

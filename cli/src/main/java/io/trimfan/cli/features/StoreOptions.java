@@ -68,9 +68,9 @@ final class StoreOptions {
         return store.getUri().equals(store.getCluster().readClusterFile().featureStore());
     }
 
-    /** See {@link ClusterOption#startWitness}. */
-    void startWitness(FeatureStore openStore, boolean allowsUnchecked, Closer closer) {
-        store.getCluster().startWitness(store.getUri(), openStore, allowsUnchecked, closer);
+    /** See {@link ClusterOption#prepareWrites}. */
+    void prepareWrites(FeatureStore openStore, boolean allowsUnchecked, Closer closer) {
+        store.getCluster().prepareWrites(store.getUri(), openStore, allowsUnchecked, closer);
     }
 
     Catalog fetchCatalog() {

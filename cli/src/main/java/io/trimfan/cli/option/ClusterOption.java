@@ -2,9 +2,12 @@ package io.trimfan.cli.option;
 
 import com.google.common.io.Closer;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.StoreRecordAdmin;
+import io.trimfan.registry.storage.StoreRecord;
 import io.trimfan.root.CommitWitness;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.CommitTracker;
@@ -92,12 +95,41 @@ public final class ClusterOption {
         }
     }
 
+    /** Whether {@code storeUri} names the store of the selected cluster's {@code cluster.yaml}. */
+    public boolean isClusterStore(String storeUri) {
+        return file != null
+                && (readClusterFile().featureStore().equals(storeUri) || findTrackedStoreName(storeUri) != null);
+    }
+
     /**
-     * Starts a {@link CommitWitness}, which {@code closer} stops, if {@code store} is the cluster's Valkey or Redis server.
+     * Throws if {@code store} is a copy that the cluster has yet to switch to. Starts a {@link CommitWitness}, which {@code closer}
+     * stops, if it is the cluster's Valkey or Redis server.
      *
      * @param allowsUnchecked whether a registry that cannot be read only causes a warning
      */
-    public void startWitness(String storeUri, FeatureStore store, boolean allowsUnchecked, Closer closer) {
+    public void prepareWrites(String storeUri, FeatureStore store, boolean allowsUnchecked, Closer closer) {
+        if (!isSelected() || (allowsUnchecked && !isClusterStore(storeUri))) {
+            return;
+        }
+        Optional<StoreRecord> record;
+        try (RegistryClient client = connectRegistry()) {
+            record = new StoreRecordAdmin(client).findRecord();
+        } catch (TrimfanException e) {
+            if (!allowsUnchecked) {
+                throw e;
+            }
+            if (store.findCommitTracker() == null) {
+                printWarning("cannot check that the feature store is the cluster's: " + e.getMessage());
+            } else {
+                warnOfUncheckedStore(e);
+            }
+            return;
+        }
+        if (record.map(StoreRecord::copyId)
+                .filter(id -> id.equals(store.fetchStoreId()))
+                .isPresent()) {
+            throw StoreAccess.READ_ONLY.createRefusal();
+        }
         CommitTracker tracker = store.findCommitTracker();
         String storeName = tracker == null ? null : findTrackedStoreName(storeUri);
         if (tracker != null && storeName != null) {
@@ -157,9 +189,11 @@ public final class ClusterOption {
     }
 
     private void warnOfUncheckedStore(TrimfanException cause) {
-        command.commandLine()
-                .getErr()
-                .println("Warning: cannot check the feature store for lost writes: " + cause.getMessage());
+        printWarning("cannot check the feature store for lost writes: " + cause.getMessage());
+    }
+
+    public void printWarning(String message) {
+        command.commandLine().getErr().println("Warning: " + message);
     }
 
     public RegistryClient connectRegistry() {

@@ -15,8 +15,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "force-quorum",
         description = {
-            "Let a majority of registry members start without the others.",
-            "Run it on the machine of a member that is up, and leave it running. Changes that only the absent members have are lost, and a new epoch starts."
+            "Let a majority of registry members start without the others, or without the lost disks of a majority.",
+            "Run it on the machine of a member that is up, and leave it running. Changes that only the absent members or disks have are lost, and a new epoch starts."
         })
 final class ForceQuorumCommand implements Callable<Integer> {
     @Option(

@@ -83,10 +83,10 @@ public final class StoreCommand implements Callable<Integer> {
             throw invalidArgument(
                     "--row-cache-megabytes is %d, expected at least %d", rowCacheMegabytes, MIN_ROW_CACHE_MEGABYTES);
         }
-        List<StoreMember> founders = StoreNodeOptions.parseFounders(members);
+        List<StoreMember> initialVoters = StoreNodeOptions.parseInitialVoters(members);
         StoreNode node = new StoreNode(new StoreNodeOptions(
-                selectSelf(founders),
-                founders,
+                selectSelf(initialVoters),
+                initialVoters,
                 dataDirectory,
                 host,
                 Credentials.load(credentialsFile),
@@ -98,17 +98,18 @@ public final class StoreCommand implements Callable<Integer> {
         return 0;
     }
 
-    private StoreMember selectSelf(List<StoreMember> founders) {
-        if (id > founders.size() && advertisedAddress != null) {
+    private StoreMember selectSelf(List<StoreMember> initialVoters) {
+        if (id > initialVoters.size() && advertisedAddress != null) {
             return StoreMember.parse(id, shard == null ? 0 : shard, advertisedAddress, false);
         }
-        if (id < 1 || id > founders.size()) {
+        if (id < 1 || id > initialVoters.size()) {
             throw invalidArgument(
-                    "id=%d, expected 1 to %d, or a higher one with --advertise for a listener", id, founders.size());
+                    "id=%d, expected 1 to %d, or a higher one with --advertise for a listener",
+                    id, initialVoters.size());
         }
         if (shard != null || advertisedAddress != null) {
             throw invalidArgument("--shard and --advertise are for listeners, but id=%d is in --members", id);
         }
-        return founders.get(id - 1);
+        return initialVoters.get(id - 1);
     }
 }

@@ -54,6 +54,10 @@ public sealed class RecordReader permits Transaction {
         return record == null ? List.of() : record.retiredFeatures();
     }
 
+    public @Nullable StoreRecord findStoreRecord() {
+        return znodes.findRecord(RegistryPaths.STORE, StoreRecord.class);
+    }
+
     public Topology getTopology() {
         return requireNonNullElse(znodes.findRecord(RegistryPaths.TOPOLOGY, Topology.class), Topology.EMPTY);
     }

@@ -19,6 +19,9 @@ public final class RegistryPaths {
     public static final String MODELS = BASE + "/models";
     public static final String BLOBS = BASE + "/blobs";
 
+    /** Exists once a command has recorded the cluster's feature store. */
+    public static final String STORE = BASE + "/store";
+
     /** Exists while a restore is unfinished. */
     public static final String RESTORE = BASE + "/restore";
 

@@ -88,6 +88,10 @@ public final class Transaction extends RecordReader {
         putRecord(RegistryPaths.CATALOG, catalog);
     }
 
+    public void putStoreRecord(StoreRecord store) {
+        putRecord(RegistryPaths.STORE, store);
+    }
+
     public void putTopology(Topology topology) {
         putRecord(RegistryPaths.TOPOLOGY, topology);
     }

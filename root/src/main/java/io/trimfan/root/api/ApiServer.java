@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A root's client port, which serves gRPC, HTTP/JSON, health, metrics and the status page. */
@@ -63,7 +64,8 @@ public final class ApiServer implements AutoCloseable {
         credentials.checkBindAddress(address.getHost());
         Authorizer authorizer = new Authorizer(credentials);
         TrafficWindow traffic = new TrafficWindow(System::nanoTime);
-        ScoreHandler scoreHandler = new ScoreHandler(service, service::isReady, registry, traffic, traces, featureLog);
+        BooleanSupplier readiness = () -> service.isReady() && store.getAccess().allowsReads();
+        ScoreHandler scoreHandler = new ScoreHandler(service, readiness, registry, traffic, traces, featureLog);
         FeatureWriteHandler writeHandler = new FeatureWriteHandler(service, store);
         List<ApiMethod> methods = List.of(
                 createScoreMethod(scoreHandler),
@@ -86,7 +88,7 @@ public final class ApiServer implements AutoCloseable {
         AtomicBoolean draining = new AtomicBoolean();
         OperatorRoutes operatorRoutes = new OperatorRoutes(
                 service,
-                () -> !draining.get() && service.isReady(),
+                () -> !draining.get() && readiness.getAsBoolean(),
                 authorizer,
                 registry,
                 traffic,

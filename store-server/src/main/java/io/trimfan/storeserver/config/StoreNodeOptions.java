@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 /**
  * The configuration of a store node.
  *
- * @param self one of the {@code founders}, or a node that starts as a listener
- * @param founders the voters that the store is created with, in order of ID
+ * @param self one of the {@code initialVoters}, or a node that starts as a listener
+ * @param initialVoters the voters that the store is created with, in order of ID
  * @param host the address to listen on
  * @param cacheBytes the limit on the memory of the row cache
  * @param snapshotBytes how much log is applied between two snapshots
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public record StoreNodeOptions(
         StoreMember self,
-        List<StoreMember> founders,
+        List<StoreMember> initialVoters,
         Path dataDirectory,
         String host,
         Credentials credentials,
@@ -40,10 +40,10 @@ public record StoreNodeOptions(
             throw invalidArgument(
                     "a store node requires the node and admin tokens, as in admin.json, but has %s", credentials);
         }
-        if (self.shard() < 0 || self.shard() > founders.getLast().shard()) {
+        if (self.shard() < 0 || self.shard() > initialVoters.getLast().shard()) {
             throw invalidArgument(
                     "shard=%d, expected 0 to %d",
-                    self.shard(), founders.getLast().shard());
+                    self.shard(), initialVoters.getLast().shard());
         }
         if (snapshotBytes < 0) {
             throw invalidArgument("snapshotBytes=%d, expected at least 0", snapshotBytes);
@@ -51,7 +51,7 @@ public record StoreNodeOptions(
     }
 
     /** Numbers {@code addresses} from 1, and gives every three of them a shard. */
-    public static List<StoreMember> parseFounders(List<String> addresses) {
+    public static List<StoreMember> parseInitialVoters(List<String> addresses) {
         int count = addresses.size();
         if (count == 0 || (count != 1 && count % VOTERS_PER_SHARD != 0) || count > VOTERS_PER_SHARD * MAX_SHARD_COUNT) {
             throw invalidArgument(
@@ -67,10 +67,12 @@ public record StoreNodeOptions(
     }
 
     public int getShardCount() {
-        return founders.getLast().shard() + 1;
+        return initialVoters.getLast().shard() + 1;
     }
 
-    public List<StoreMember> getFounders(int shard) {
-        return founders.stream().filter(founder -> founder.shard() == shard).toList();
+    public List<StoreMember> getInitialVoters(int shard) {
+        return initialVoters.stream()
+                .filter(initialVoter -> initialVoter.shard() == shard)
+                .toList();
     }
 }

@@ -9,6 +9,8 @@ import io.trimfan.node.Role;
 public enum PeerMethod {
     /** The only method for a caller that does not know the node's identity. */
     GET_STATE(Role.NODE),
+    /** Gives a node with an empty disk the disk IDs of a new store's initial voters. */
+    CREATE_STORE(Role.ADMIN),
     REQUEST_VOTE(Role.ADMIN),
     APPEND_ENTRIES(Role.ADMIN),
     INSTALL_SNAPSHOT(Role.ADMIN),
@@ -40,7 +42,7 @@ public enum PeerMethod {
     /** Returns the role that a legacy node presents and requires. See {@link Hello#ACCEPTED}. */
     Role getLegacyRole() {
         return switch (this) {
-            case RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, REPLACE_VOTER, OVERRIDE_GUARD -> Role.ADMIN;
+            case CREATE_STORE, RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, REPLACE_VOTER, OVERRIDE_GUARD -> Role.ADMIN;
             default -> Role.NODE;
         };
     }

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where each member is. The log has a member's address at the last change of the members, and a founder's place in
+ * Where each member is. The log has a member's address at the last change of the members, and an initial voter's place in
  * {@code --members} may have passed to its replacement. So an address at which a node has been seen comes first. Thread-safe.
  */
 final class MemberAddresses {
@@ -52,12 +52,12 @@ final class MemberAddresses {
         if (observation != null) {
             return observation.member;
         }
-        if (nodeId > options.founders().size()) {
+        if (nodeId > options.initialVoters().size()) {
             return null;
         }
-        StoreMember founder = options.founders().get(nodeId - 1);
-        return observationsByNodeId.values().stream().anyMatch(other -> haveSameAddress(other.member, founder))
+        StoreMember initialVoter = options.initialVoters().get(nodeId - 1);
+        return observationsByNodeId.values().stream().anyMatch(other -> haveSameAddress(other.member, initialVoter))
                 ? null
-                : founder;
+                : initialVoter;
     }
 }

@@ -2,10 +2,7 @@ package io.trimfan.storeserver.raft;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.RateLimiter;
-import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.store.member.NodeIdentity;
@@ -13,7 +10,6 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
-import io.trimfan.storeserver.peer.PeerMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,14 +37,10 @@ import org.slf4j.LoggerFactory;
 /** Polls the other nodes. Their responses feed the vote guard, the proofs and the list of members. Thread-safe. */
 public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);
     private static final Duration MAX_RECENT_AGE = Duration.ofSeconds(1);
     private static final Duration LEGACY_VOTER_TIMEOUT = Duration.ofSeconds(10);
     private static final double WARNINGS_PER_SECOND = 1.0 / 30;
-
-    /** A later release may add keys. */
-    static final ObjectMapper MAPPER = Json.MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     private final StoreNodeOptions options;
     private final PeerClient peers;
@@ -71,7 +63,7 @@ public final class PeerMonitor {
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private volatile long leaderConfirmedNanos = System.nanoTime();
     private volatile long legacyVoterNanos = System.nanoTime() - LEGACY_VOTER_TIMEOUT.toNanos();
-    private volatile List<UUID> founderDiskIds = List.of();
+    private volatile List<UUID> initialDiskIds = List.of();
 
     public PeerMonitor(StoreNodeOptions options, PeerClient peers, ReplicaEvents events, ShardClock clock) {
         this.options = options;
@@ -114,9 +106,7 @@ public final class PeerMonitor {
                 .filter(StoreMember::voter)
                 .map(StoreMember::id)
                 .toList());
-        PeerState initialState = ownState.get();
-        recorder.accept(initialState);
-        byte[] body = CreationGuard.encodeNotice(options, initialState.status());
+        recorder.accept(ownState.get());
         List<StoreMember> targets = new ArrayList<>(listTargets(identity.shard()));
         listMembers(identity.shard())
                 .filter(member -> !member.voter() && getRuleVersion(member) < ChangeRule.VERSION)
@@ -125,7 +115,7 @@ public final class PeerMonitor {
         listRecentStates()
                 .flatMap(state -> state.status().selectVoters().stream())
                 .filter(voter -> voter.shard() == identity.shard()
-                        && voter.id() > options.founders().size())
+                        && voter.id() > options.initialVoters().size())
                 .filter(voter -> voter.id() != identity.nodeId() && !targets.contains(voter))
                 .forEachOrdered(targets::add);
         int otherShard = Math.floorMod(roundCount.incrementAndGet(), identity.shardCount());
@@ -134,7 +124,7 @@ public final class PeerMonitor {
             targets.add(voters.get(ThreadLocalRandom.current().nextInt(voters.size())));
         }
         for (StoreMember target : targets) {
-            Tasks.EXECUTOR.execute(() -> fetchState(target, body).ifPresent(state -> {
+            Tasks.EXECUTOR.execute(() -> fetchState(target).ifPresent(state -> {
                 UUID storeId = state.status().storeId();
                 if (identity.storeId().equals(storeId)) {
                     recordAddress(target, state.status());
@@ -144,8 +134,8 @@ public final class PeerMonitor {
                     if (peers.isLegacy(target) && isOwnVoter(state.status().nodeId())) {
                         legacyVoterNanos = startNanos;
                     }
-                    if (!state.founderDiskIds().isEmpty()) {
-                        founderDiskIds = state.founderDiskIds();
+                    if (!state.initialDiskIds().isEmpty()) {
+                        initialDiskIds = state.initialDiskIds();
                     }
                     recorder.accept(state);
                 } else if (storeId != null
@@ -156,9 +146,10 @@ public final class PeerMonitor {
         }
     }
 
-    /** Another node's {@code --members} may name a founder by an address that is not meant for this one. */
+    /** Another node's {@code --members} may name an initial voter by an address that is not meant for this one. */
     private void recordAddress(StoreMember target, NodeStatus status) {
-        if (target.id() > options.founders().size() || options.founders().contains(target)) {
+        if (target.id() > options.initialVoters().size()
+                || options.initialVoters().contains(target)) {
             addresses.recordAddress(StoreMember.parse(status.nodeId(), status.shard(), target.formatAddress(), false));
         }
     }
@@ -214,9 +205,9 @@ public final class PeerMonitor {
         return System.nanoTime() - legacyVoterNanos < LEGACY_VOTER_TIMEOUT.toNanos();
     }
 
-    /** Returns the founders' disk IDs that another node of this store has reported, or an empty list. */
-    public List<UUID> getFounderDiskIds() {
-        return founderDiskIds;
+    /** Returns the initial voters' disk IDs that another node of this store has reported, or an empty list. */
+    public List<UUID> getInitialDiskIds() {
+        return initialDiskIds;
     }
 
     private void recordStatus(NodeStatus status, long nanos) {
@@ -229,10 +220,11 @@ public final class PeerMonitor {
         }
     }
 
-    /** The founders' addresses are always polled, since the known voters may all have been replaced. */
+    /** The initial voters' addresses are always polled, since the known voters may all have been replaced. */
     private List<StoreMember> listTargets(int shard) {
         return Stream.concat(
-                        options.getFounders(shard).stream(), listMembers(shard).filter(StoreMember::voter))
+                        options.getInitialVoters(shard).stream(),
+                        listMembers(shard).filter(StoreMember::voter))
                 .filter(member -> member.id() != options.self().id())
                 .distinct()
                 .toList();
@@ -240,18 +232,18 @@ public final class PeerMonitor {
 
     private Stream<StoreMember> listMembers(int shard) {
         NodeStatus status = newestStatuses.get(shard);
-        return (status == null ? options.founders() : status.members())
+        return (status == null ? options.initialVoters() : status.members())
                 .stream().filter(member -> member.shard() == shard);
     }
 
-    /** Blocks, and returns {@code ownState} and those of the founders and of the voters that they name, one per node. */
+    /** Blocks, and returns {@code ownState} and those of the initial voters and of the voters that they name, one per node. */
     public Collection<PeerState> fetchAllStates(PeerState ownState) {
         Map<UUID, PeerState> statesByDiskId = new HashMap<>(Map.of(ownState.diskId(), ownState));
-        fetchStates(options.founders(), statesByDiskId);
+        fetchStates(options.initialVoters(), statesByDiskId);
         fetchStates(
                 statesByDiskId.values().stream()
                         .flatMap(state -> state.status().selectVoters().stream())
-                        .filter(voter -> voter.id() > options.founders().size())
+                        .filter(voter -> voter.id() > options.initialVoters().size())
                         .distinct()
                         .toList(),
                 statesByDiskId);
@@ -261,15 +253,14 @@ public final class PeerMonitor {
     private void fetchStates(List<StoreMember> members, Map<UUID, PeerState> statesByDiskId) {
         members.stream()
                 .filter(member -> member.id() != options.self().id())
-                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member, new byte[0]), Tasks.EXECUTOR))
+                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member), Tasks.EXECUTOR))
                 .toList()
                 .forEach(response -> response.join().ifPresent(state -> statesByDiskId.put(state.diskId(), state)));
     }
 
-    private Optional<PeerState> fetchState(StoreMember member, byte[] body) {
+    private Optional<PeerState> fetchState(StoreMember member) {
         try {
-            byte[] json = peers.call(member, null, PeerMethod.GET_STATE, body, POLL_TIMEOUT);
-            return Optional.of(Json.parse(MAPPER, json, PeerState.class, "the state of a store node"));
+            return Optional.of(PeerState.fetch(peers, member));
         } catch (TrimfanException e) {
             if (warningLimiter.tryAcquire()) {
                 LOG.warn("Cannot poll node {}: {}", member.id(), e.getMessage());

@@ -88,7 +88,7 @@ public final class RaftReplica implements AutoCloseable {
     public RaftReplica(
             StoreNodeOptions options,
             NodeIdentity identity,
-            boolean isOriginalDisk,
+            boolean isCreationPending,
             Path raftDirectory,
             Path rowsDirectory,
             PeerClient client,
@@ -98,13 +98,14 @@ public final class RaftReplica implements AutoCloseable {
         this.identity = identity;
         this.monitor = monitor;
         self = options.self();
-        guard = new VoteGuard(self.id(), options.voteGuard(), isOriginalDisk);
+        guard = new VoteGuard(self.id(), options.voteGuard(), isCreationPending);
         proofs = new ProofTracker(events::reportProgress);
         peers = new ShardPeers(identity, monitor.getAddresses(), client);
         MemberListFile memberListFile =
                 new MemberListFile(raftDirectory.resolve(identity.storeId().toString()));
         memberListFile.repairOriginal();
-        AppliedIndexFile appliedIndexFile = options.founders().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
+        AppliedIndexFile appliedIndexFile =
+                options.initialVoters().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
         StateMachineListener listener = new StateMachineListener(
                 proofs, acknowledgementProofs, appliedIndexFile, memberListFile, events, client, failure);
         stateMachine = new ShardStateMachine(rowsDirectory, options.cacheBytes(), listener);
@@ -219,7 +220,7 @@ public final class RaftReplica implements AutoCloseable {
                             .formatted(ownState.voterSets(), leader.state().voterSets())));
         }
         NodeStatus leaderStatus = requireNonNull(statuses.get(leader.nodeId()));
-        // The others take the address of a founder that is a voter from their own --members.
+        // The others take the address of an initial voter that is a voter from their own --members.
         if (leaderStatus.members().stream()
                 .noneMatch(member -> member.id() == self.id()
                         && member.shard() == self.shard()

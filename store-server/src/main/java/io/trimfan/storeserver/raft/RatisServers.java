@@ -38,13 +38,13 @@ final class RatisServers {
         RaftProperties properties = RatisSettings.createProperties(raftDirectory, options.snapshotBytes());
         Path groupDirectory = raftDirectory.resolve(identity.storeId().toString());
         LogFiles logFiles = new LogFiles(groupDirectory, RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties));
-        if (options.founders().size() == 1) {
+        if (options.initialVoters().size() == 1) {
             logFiles.checkAppliedEntries(AppliedIndexFile.readIndex(raftDirectory));
         }
         logFiles.deleteDetachedSegments();
         // These members count only until the log has some. Ratis stores them, and refuses other ones later.
         List<RaftPeer> initialPeers = Stream.concat(
-                        options.getFounders(identity.shard()).stream(), Stream.of(options.self()))
+                        options.getInitialVoters(identity.shard()).stream(), Stream.of(options.self()))
                 .distinct()
                 .map(ShardPeers::toPeer)
                 .toList();

@@ -32,17 +32,17 @@ import java.util.TreeSet;
  */
 final class VoteGuard {
     private final int nodeId;
-    private final boolean isOriginalDisk;
+    private final boolean isCreationPending;
     private final Map<Integer, LogState> latestStates = new HashMap<>();
     private Set<Integer> missingVoterIds = Set.of();
     private boolean open;
     private long termFloor;
     private LogPosition entryFloor = LogPosition.NONE;
 
-    /** @param isOriginalDisk whether the store was created with this node's disk, so that it may start the shard's log */
-    VoteGuard(int nodeId, boolean enabled, boolean isOriginalDisk) {
+    /** @param isCreationPending whether an operator has created the store and this node has seen no commit yet, so that it may start the shard's log */
+    VoteGuard(int nodeId, boolean enabled, boolean isCreationPending) {
         this.nodeId = nodeId;
-        this.isOriginalDisk = isOriginalDisk;
+        this.isCreationPending = isCreationPending;
         open = !enabled;
     }
 
@@ -76,7 +76,7 @@ final class VoteGuard {
         boolean hasEntries = newest.get().collectVoterIds().stream()
                 .map(latestStates::get)
                 .anyMatch(state -> state != null && !state.lastEntry().equals(LogPosition.NONE));
-        boolean mayOpen = missingVoterIds.isEmpty() && (hasEntries || isOriginalDisk || otherVoterIds.isEmpty());
+        boolean mayOpen = missingVoterIds.isEmpty() && (hasEntries || isCreationPending || otherVoterIds.isEmpty());
         // A new shard may lose two disks before any node has an entry.
         boolean isUnused = missingVoterIds.isEmpty() && newest.get().lastEntry().equals(LogPosition.NONE);
         if (!mayOpen && !open && isOverridden && (hasEntries || isUnused)) {

@@ -94,8 +94,12 @@ final class AuthorizationTest {
                         .isEqualTo(
                                 switch (method) {
                                     case GET_STATE -> List.of("node");
-                                    case RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, REPLACE_VOTER, OVERRIDE_GUARD ->
-                                        List.of("admin");
+                                    case CREATE_STORE,
+                                            RELAY_ENTRY,
+                                            PROPOSE_BATCHES,
+                                            PROBE_SENDER,
+                                            REPLACE_VOTER,
+                                            OVERRIDE_GUARD -> List.of("admin");
                                     default -> List.of("node", "admin");
                                 });
             }

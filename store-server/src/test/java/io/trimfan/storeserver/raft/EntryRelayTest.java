@@ -80,7 +80,7 @@ final class EntryRelayTest {
                         : receiver.handleRelayedEntry((byte[]) arguments[1]));
         try (PeerClient client = new PeerClient(Credentials.NONE);
                 PeerServer _ = new PeerServer(
-                        options.host(), options.founders().getFirst().peerPort(), Credentials.NONE, handler)) {
+                        options.host(), options.initialVoters().getFirst().peerPort(), Credentials.NONE, handler)) {
             PeerMonitor monitor = new PeerMonitor(
                     options,
                     client,

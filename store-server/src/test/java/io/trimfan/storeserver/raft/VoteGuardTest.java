@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class VoteGuardTest {
     private static final int SEED_COUNT = 20_000;
@@ -109,11 +108,11 @@ final class VoteGuardTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void onlyAnOriginalDiskStartsTheLog(boolean isOriginalDisk) {
-        VoteGuard guard = new VoteGuard(1, true, isOriginalDisk);
+    void onlyAPendingCreationStartsTheLog(boolean isCreationPending) {
+        VoteGuard guard = new VoteGuard(1, true, isCreationPending);
 
         guard.recordRound(new PollRound(0, Map.of(1, EMPTY_STATE, 2, EMPTY_STATE, 3, EMPTY_STATE)), false, Set.of());
-        assertThat(guard.isOpen()).isEqualTo(isOriginalDisk);
+        assertThat(guard.isOpen()).isEqualTo(isCreationPending);
 
         guard.recordRound(new PollRound(0, Map.of(2, createState(new LogPosition(1, 0), 1, 2, 3))), false, Set.of());
         assertThat(guard.isOpen()).isTrue();
@@ -132,10 +131,8 @@ final class VoteGuardTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "K492: a log that Ratis has truncated to nothing looks like that of a new shard in its first election")
-    void originalDiskThatHasLostItsEntriesStartsNoLog() {
-        VoteGuard guard = new VoteGuard(1, true, true);
+    void diskThatHasLostItsEntriesStartsNoLog() {
+        VoteGuard guard = new VoteGuard(1, true, false);
         LogState truncated = new LogState(4, LogPosition.NONE, false, null, null, EMPTY_STATE.voterSets());
 
         guard.recordRound(new PollRound(0, Map.of(1, truncated, 2, truncated, 3, EMPTY_STATE)), false, Set.of());

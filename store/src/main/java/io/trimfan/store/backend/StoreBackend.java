@@ -74,6 +74,12 @@ public interface StoreBackend extends AutoCloseable {
 
     StoreScan openScan();
 
+    /** See {@link io.trimfan.store.FeatureStore#fetchStoreId}. */
+    String fetchStoreId();
+
+    /** Blocks until the store itself holds its current ID. */
+    default void saveStoreId() {}
+
     /** See {@link io.trimfan.store.FeatureStore#setImporting}. */
     default void setImporting(boolean importing) {}
 

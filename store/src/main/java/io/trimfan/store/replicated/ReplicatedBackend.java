@@ -30,12 +30,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The backend of {@code trimfan://} URIs. One event loop runs all its connections, timers and callbacks. */
 public final class ReplicatedBackend implements StoreBackend {
     private final NodeConnector connector;
+    private final UUID storeId;
     private final ConnectionPool pool;
     private final List<ShardClient> shards;
     private volatile boolean isImporting;
@@ -43,8 +45,8 @@ public final class ReplicatedBackend implements StoreBackend {
     private ReplicatedBackend(ReplicatedUri uri, NodeConnector connector) {
         this.connector = connector;
         NodeStatus status = StoreStatusClient.discoverStore(uri, connector);
-        pool = new ConnectionPool(
-                connector.getScheduler(), connector::connect, uri.addresses(), requireNonNull(status.storeId()));
+        storeId = requireNonNull(status.storeId());
+        pool = new ConnectionPool(connector.getScheduler(), connector::connect, uri.addresses(), storeId);
         shards = IntStream.range(0, status.shardCount())
                 .mapToObj(shard -> new ShardClient(shard, connector, pool))
                 .toList();
@@ -83,6 +85,11 @@ public final class ReplicatedBackend implements StoreBackend {
         return client.submitRead(new Request.ListIds(minIndex, scope, IdPage.parseLastId(cursor)))
                 .thenApply(reply -> IdPage.ofOrderedIds(
                         reply.keys().stream().mapToLong(EntityKey::id).toArray()));
+    }
+
+    @Override
+    public String fetchStoreId() {
+        return storeId.toString();
     }
 
     @Override

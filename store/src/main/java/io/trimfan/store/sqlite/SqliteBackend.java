@@ -124,6 +124,28 @@ public final class SqliteBackend implements StoreBackend {
         return new FeedThread(_ -> new SqliteFeed(this::connectFile, openFiles, SqliteConnection::getTable, listener));
     }
 
+    @Override
+    public String fetchStoreId() {
+        try (Connection connection = connectFile()) {
+            return SqliteStoreId.readId(connection, getDefaultStoreId());
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
+    }
+
+    @Override
+    public void saveStoreId() {
+        try (Connection connection = connectFile()) {
+            SqliteStoreId.writeIdIfAbsent(connection, getDefaultStoreId());
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
+    }
+
+    private String getDefaultStoreId() {
+        return "sqlite:" + file.normalize();
+    }
+
     private Connection connectFile() throws SQLException {
         openFiles.checkUnchanged();
         return SqliteConnection.connect(file);

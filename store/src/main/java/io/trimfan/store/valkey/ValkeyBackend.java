@@ -1,9 +1,12 @@
 package io.trimfan.store.valkey;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.lettuce.core.KeyScanCursor;
 import io.lettuce.core.Range;
 import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanCursor;
+import io.lettuce.core.SetArgs;
 import io.lettuce.core.ZRange;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -17,6 +20,7 @@ import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
+import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.backend.StoreUri.FeedKind;
@@ -55,6 +59,7 @@ public final class ValkeyBackend implements StoreBackend {
     private final ValkeyNode node;
     private final @Nullable AofSyncer aofSyncer;
     private final FeedKind feedKind;
+    private final String defaultStoreId;
     private final ReadLimiter firstAttempts = new ReadLimiter(MAX_PENDING_READS);
     private final ReadLimiter rowHedges = new ReadLimiter(MAX_PENDING_HEDGES);
 
@@ -69,6 +74,7 @@ public final class ValkeyBackend implements StoreBackend {
     private ValkeyBackend(ValkeyNode node, StoreUri.Valkey uri) {
         this.node = node;
         feedKind = uri.feedKind();
+        defaultStoreId = "valkey://" + uri.getStoreName();
         sweepsEnabled = new AtomicBoolean(uri.rebuildable());
         aofSyncer = uri.aofDirectory() == null ? null : new AofSyncer(uri.aofDirectory());
     }
@@ -172,6 +178,21 @@ public final class ValkeyBackend implements StoreBackend {
     public ChangeWriter createWriter(LayoutCache layouts) {
         return new ExpirySweeper(
                 new WriteQueue(new ValkeyWriter(node, layouts, aofSyncer)::applyChanges), this::findExpiries);
+    }
+
+    @Override
+    public String fetchStoreId() {
+        byte[] storeId = StoreFutures.awaitResult(node.getControlConnection()
+                .thenCompose(connection -> connection.getCommands().get(ValkeyKeys.STORE_ID)));
+        return storeId == null ? defaultStoreId : new String(storeId, US_ASCII);
+    }
+
+    @Override
+    public void saveStoreId() {
+        var _ = StoreFutures.awaitResult(node.getControlConnection()
+                .thenCompose(connection -> connection
+                        .getCommands()
+                        .set(ValkeyKeys.STORE_ID, ValkeyKeys.encodeText(defaultStoreId), SetArgs.Builder.nx())));
     }
 
     @Override

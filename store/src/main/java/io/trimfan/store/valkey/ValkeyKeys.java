@@ -45,6 +45,9 @@ final class ValkeyKeys {
     /** Exists while the store has a {@link io.trimfan.store.backend.WriteFence}. */
     static final byte[] FENCE = encodeText("trimfan:fence:v1");
 
+    /** See {@link io.trimfan.store.FeatureStore#fetchStoreId}. */
+    static final byte[] STORE_ID = encodeText("trimfan:id:v1");
+
     private ValkeyKeys() {}
 
     static String getRowPrefix(Scope scope) {

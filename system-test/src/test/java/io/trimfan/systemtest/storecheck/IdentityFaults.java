@@ -84,7 +84,7 @@ final class IdentityFaults {
                 });
     }
 
-    /** A working shard of another store takes the founding voters' addresses. One of our nodes returns among it. */
+    /** A working shard of another store takes the initial voters' addresses. One of our nodes returns among it. */
     static void startForeignShard(FaultContext context) {
         List<StoreNode> foreignNodes = context.cluster().foreignStore().listVoters(context.shard());
         StoreNode firstToLeave = context.drawElement(foreignNodes);

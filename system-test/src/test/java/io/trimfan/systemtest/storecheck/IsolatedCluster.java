@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /**
  * A cluster with each node on its own host of a {@link Network}. Its processes end with the check's PID namespace.
  *
- * @param foreignStore an empty, stopped store with the same node IDs and addresses as the founding voters of {@code store}
+ * @param foreignStore an empty, stopped store with the same node IDs and addresses as the initial voters of {@code store}
  * @param roots the processes of {@link ClusterAccess#ROOTS}
  */
 record IsolatedCluster(
@@ -46,7 +46,7 @@ record IsolatedCluster(
                 .limit((long) shardCount * StoreNodes.VOTERS_PER_SHARD)
                 .toList();
         StoreNodes foreignStore = new StoreNodes(installation, "foreign-store", hosts, storeOptions);
-        foreignStore.startNodes();
+        foreignStore.createStore();
         foreignStore.waitUntilHealthy();
         foreignStore.listNodes().forEach(node -> node.process().kill());
 
@@ -54,7 +54,7 @@ record IsolatedCluster(
         for (int shard = 0; shard < shardCount; shard++) {
             store.addListener(shard, network.addHost());
         }
-        store.startNodes();
+        store.createStore();
         List<NodeProcess> registryMembers = startRegistry(
                 installation,
                 Stream.generate(network::addHost).limit(isRedundant ? 3 : 1).toList());
@@ -124,6 +124,8 @@ record IsolatedCluster(
             members.add(new NodeProcess(installation, "registry-" + id, host, ADMIN_PORT, command));
         }
         members.forEach(NodeProcess::start);
+        members.getFirst().waitForEndpoint("/health/live");
+        installation.runCreationStep("create-registry", "--data-directory=/run/registry-1");
         members.forEach(member -> member.waitForEndpoint("/health/ready"));
         return members;
     }

@@ -27,6 +27,19 @@ final class NodeProcess {
         Path getCredentialsFile() {
             return directory.resolve("secrets/admin.json");
         }
+
+        /** Runs {@code admin COMMAND OPTIONS} without a cluster, unless this is an earlier release that needs no such step. */
+        void runCreationStep(String command, String options) {
+            if (runAdminCommand("--help").contains(command)) {
+                var _ = runAdminCommand(command + " " + options);
+            }
+        }
+
+        private String runAdminCommand(String arguments) {
+            ProcessBuilder builder = Commands.createTrimfanCommand(executable, directory, "admin " + arguments);
+            builder.environment().remove("TRIMFAN_CLUSTER");
+            return Commands.runProcess(builder);
+        }
     }
 
     private final Installation installation;

@@ -22,23 +22,24 @@ final class StoreNodes {
 
     private final Installation installation;
     private final String name;
-    private final List<Host> foundingHosts;
+    private final List<Host> initialVoterHosts;
     private final IntFunction<String> optionsByShard;
     private final List<StoreNode> voters = new ArrayList<>();
     private final List<StoreNode> listeners = new ArrayList<>();
     private int lastId;
 
-    /** Defines a voter on each of {@code foundingHosts}, and starts none. */
-    StoreNodes(Installation installation, String name, List<Host> foundingHosts, IntFunction<String> optionsByShard) {
+    /** Defines a voter on each of {@code initialVoterHosts}, and starts none. */
+    StoreNodes(
+            Installation installation, String name, List<Host> initialVoterHosts, IntFunction<String> optionsByShard) {
         this.installation = installation;
         this.name = name;
-        this.foundingHosts = foundingHosts;
+        this.initialVoterHosts = initialVoterHosts;
         this.optionsByShard = optionsByShard;
-        foundingHosts.forEach(host -> voters.add(createNode(voters.size() / VOTERS_PER_SHARD, host, "")));
+        initialVoterHosts.forEach(host -> voters.add(createNode(voters.size() / VOTERS_PER_SHARD, host, "")));
     }
 
     int getShardCount() {
-        return foundingHosts.size() / VOTERS_PER_SHARD;
+        return initialVoterHosts.size() / VOTERS_PER_SHARD;
     }
 
     String getUri() {
@@ -85,6 +86,14 @@ final class StoreNodes {
             node.process().setPaused(false);
             node.process().start();
         }
+    }
+
+    /** Starts the nodes for the first time. */
+    void createStore() {
+        startNodes();
+        installation.runCreationStep(
+                "create-store",
+                "--feature-store=%s --credentials=%s".formatted(getUri(), installation.getCredentialsFile()));
     }
 
     void waitUntilHealthy() {
@@ -139,7 +148,7 @@ final class StoreNodes {
     }
 
     private String formatMembers() {
-        return foundingHosts.stream().map(StoreNodes::formatMember).collect(joining(","));
+        return initialVoterHosts.stream().map(StoreNodes::formatMember).collect(joining(","));
     }
 
     private static String formatMember(Host host) {

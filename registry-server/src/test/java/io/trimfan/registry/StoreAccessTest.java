@@ -1,0 +1,128 @@
+package io.trimfan.registry;
+
+import static io.trimfan.core.deployment.StoreAccess.DENIED;
+import static io.trimfan.core.deployment.StoreAccess.READ_ONLY;
+import static io.trimfan.core.deployment.StoreAccess.READ_WRITE;
+import static io.trimfan.core.deployment.StoreAccess.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.registry.admin.StoreRecordAdmin;
+import io.trimfan.registry.storage.StoreRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class StoreAccessTest {
+    @RegisterExtension
+    static final TestRegistry REGISTRY = new TestRegistry();
+
+    private final RegistryClient client = REGISTRY.connectClient();
+    private final StoreRecordAdmin admin = new StoreRecordAdmin(client);
+
+    @Test
+    void accessFollowsACopyItsCancellationAndASwitch() {
+        Supplier<StoreAccess> source = client.watchStoreAccess(() -> "source");
+        Supplier<StoreAccess> copy = client.watchStoreAccess(() -> "copy");
+        waitForAccess(source, READ_WRITE);
+        waitForAccess(copy, READ_WRITE);
+
+        admin.recordCopy("source", "copy");
+        waitForAccess(copy, READ_ONLY);
+        assertThat(source.get()).isEqualTo(READ_WRITE);
+
+        admin.forgetCopy("source");
+        waitForAccess(copy, DENIED);
+
+        admin.switchStore("copy");
+        waitForAccess(copy, READ_WRITE);
+        waitForAccess(source, DENIED);
+        assertThat(admin.recordCopy("source", "third")).isFalse();
+        admin.forgetCopy("source");
+        assertThat(admin.findRecord()).contains(new StoreRecord("copy", null));
+    }
+
+    @Test
+    void lostRecordDoesNotReinstateAnOldStore() {
+        admin.switchStore("new");
+        Supplier<StoreAccess> old = client.watchStoreAccess(() -> "old");
+        waitForAccess(old, DENIED);
+
+        TestRegistry.deleteTree(client);
+
+        await().during(Duration.ofSeconds(1)).until(() -> old.get() == DENIED);
+    }
+
+    @Test
+    void storeThatCannotBeAskedForItsIdIsNotServed() {
+        AtomicBoolean isDown = new AtomicBoolean(true);
+        Supplier<StoreAccess> access = client.watchStoreAccess(() -> {
+            if (isDown.get()) {
+                throw new TrimfanException(TrimfanException.Code.UNAVAILABLE, "the store is down");
+            }
+            return "old";
+        });
+        waitForAccess(access, READ_WRITE);
+        admin.switchStore("old");
+        waitForAccess(access, UNKNOWN);
+        isDown.set(false);
+        waitForAccess(access, READ_WRITE);
+
+        isDown.set(true);
+        admin.switchStore("new");
+
+        waitForAccess(access, DENIED);
+    }
+
+    @Test
+    void registryOutageEndsAccessOnlyDuringAMove() throws IOException {
+        admin.recordCopy("source", "copy");
+        Supplier<StoreAccess> moving = client.watchStoreAccess(() -> "source");
+        REGISTRY.selectNewChroot();
+        RegistryClient otherClient = REGISTRY.connectClient();
+        new StoreRecordAdmin(otherClient).switchStore("only");
+        Supplier<StoreAccess> settled = otherClient.watchStoreAccess(() -> "only");
+        waitForAccess(moving, READ_WRITE);
+        waitForAccess(settled, READ_WRITE);
+
+        REGISTRY.stopServer();
+        try {
+            waitForAccess(moving, UNKNOWN);
+            await().until(() -> !otherClient.getSession().isResponsive());
+            assertThat(settled.get()).isEqualTo(READ_WRITE);
+        } finally {
+            REGISTRY.startServer();
+        }
+
+        waitForAccess(moving, READ_WRITE);
+    }
+
+    @Test
+    void newStoreIsRefusedBesideARecordedOne() {
+        assertThat(admin.recordNewStore("first")).isTrue();
+        assertThat(admin.recordNewStore("first")).isTrue();
+
+        assertThatThrownBy(() -> admin.recordNewStore("second")).hasMessageContaining("already records");
+    }
+
+    @Test
+    void newStoreIsNotRecordedWhileARootUsesAnUnrecordedOne() {
+        RegistryClient root = REGISTRY.createCluster();
+        root.registerRoot(new RootRecord("r0", "127.0.0.1:1"));
+        await().until(() -> !client.listRoots().isEmpty());
+
+        assertThat(admin.recordNewStore("new")).isFalse();
+        assertThat(admin.findRecord()).isEmpty();
+    }
+
+    private static void waitForAccess(Supplier<StoreAccess> access, StoreAccess expected) {
+        await().until(access::get, expected::equals);
+    }
+}
