@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-reuse</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-leaf</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,11 +12,6 @@
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
-      <artifactId>trimfan-reuse</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -8,6 +8,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.model.importer.ModelFormat;
+import io.trimfan.resident.table.TableMemory;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongPredicate;
 
@@ -26,29 +27,23 @@ public final class LeafMemory {
 
     private static final long MIN_ROW_CACHE_BYTES = 64 << 20;
 
-    /** Holds 10 million rows of 800 bytes. More would fill with superseded revisions. */
-    private static final long MAX_ROW_CACHE_BYTES = 8L << 30;
-
     private static final byte[] CATEGORY_BITSET_KEY = "cat_threshold=".getBytes(US_ASCII);
 
-    private final long rowCacheBytes;
+    private final TableMemory tables;
     private final int scorerCount;
     private final Runnable fullCollection;
 
-    /** Creates the budget of a leaf with an off-heap cache of {@code rowCacheBytes}, and one scorer per thread. */
-    LeafMemory(long rowCacheBytes, int scorerCount, Runnable fullCollection) {
+    /** Creates the budget of a leaf whose off-heap tables use {@code tables}, and one scorer per thread. */
+    LeafMemory(TableMemory tables, int scorerCount, Runnable fullCollection) {
         this.fullCollection = fullCollection;
-        this.rowCacheBytes = rowCacheBytes;
+        this.tables = tables;
         this.scorerCount = scorerCount;
     }
 
-    /** Returns a quarter of the memory, less what a full heap and a trial load of the same size would need of it. */
-    public static long getDefaultRowCacheBytes(boolean expectsRowReuse) {
-        long spareBytes = getTotalBytes() - 2 * Runtime.getRuntime().maxMemory() - NATIVE_RESERVE_BYTES;
-        return Math.clamp(
-                expectsRowReuse ? Math.min(spareBytes, getTotalBytes() / 4) : 0,
-                MIN_ROW_CACHE_BYTES,
-                MAX_ROW_CACHE_BYTES);
+    /** Returns the memory that a full heap and the JVM leave. Tables take it only as they need it. */
+    public static long getDefaultRowCacheBytes() {
+        return Math.max(
+                MIN_ROW_CACHE_BYTES, getTotalBytes() - Runtime.getRuntime().maxMemory() - NATIVE_RESERVE_BYTES);
     }
 
     /** Throws {@link Code#RESOURCE_EXHAUSTED} unless the heap has {@code byteCount} free bytes. */
@@ -99,7 +94,7 @@ public final class LeafMemory {
     }
 
     private long getUncommittedBytes() {
-        return getTotalBytes() - Runtime.getRuntime().totalMemory() - rowCacheBytes - NATIVE_RESERVE_BYTES;
+        return getTotalBytes() - Runtime.getRuntime().totalMemory() - tables.getUsedBytes() - NATIVE_RESERVE_BYTES;
     }
 
     /** Returns the container's memory limit, or else the machine's memory. */

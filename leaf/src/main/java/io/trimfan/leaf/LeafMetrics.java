@@ -54,8 +54,10 @@ public final class LeafMetrics {
     }
 
     void recordFrame(Message message, int frameLength) {
-        // These two recur at a fixed rate, whatever the traffic.
-        boolean isHeartbeat = message instanceof Ping || message instanceof Message.CatalogRequest;
+        // These recur at a bounded rate, whatever the traffic.
+        boolean isHeartbeat = message instanceof Ping
+                || message instanceof Message.CatalogRequest
+                || message instanceof Message.Demand;
         (isHeartbeat ? heartbeatBytes : receivedBytes).increment(frameLength);
     }
 

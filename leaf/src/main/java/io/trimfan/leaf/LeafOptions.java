@@ -1,5 +1,7 @@
 package io.trimfan.leaf;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+
 import io.trimfan.core.deployment.Names;
 import io.trimfan.node.NodeOptions;
 
@@ -7,11 +9,21 @@ import io.trimfan.node.NodeOptions;
  * The configuration of a leaf.
  *
  * @param adminPort the port of the metrics and health endpoints
- * @param expectsRowReuse whether to warm up for row reuse. The leaf accepts it either way.
+ * @param rowCacheBytes the limit of the tables of resident rows
+ * @param allowsRowReuse whether to load tables if the cluster has a publisher
+ * @param expectsRowReuse whether to warm up for resident rows even before it has one
  */
 public record LeafOptions(
-        NodeOptions node, String partition, int adminPort, long rowCacheBytes, boolean expectsRowReuse) {
+        NodeOptions node,
+        String partition,
+        int adminPort,
+        long rowCacheBytes,
+        boolean allowsRowReuse,
+        boolean expectsRowReuse) {
     public LeafOptions {
         Names.checkName("partition", partition);
+        if (rowCacheBytes <= 0) {
+            throw invalidArgument("row-cache-megabytes=%d, expected at least 1", rowCacheBytes >> 20);
+        }
     }
 }

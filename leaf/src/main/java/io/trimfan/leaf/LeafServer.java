@@ -7,17 +7,27 @@ import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.leaf.table.FixedTables;
+import io.trimfan.leaf.table.ResidentTables;
+import io.trimfan.leaf.table.StreamBudget;
 import io.trimfan.node.AdminServer;
+import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.NodeOptions;
 import io.trimfan.node.OldGenerationCollector;
+import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
+import io.trimfan.resident.table.TableMemory;
+import io.trimfan.stream.StreamClient;
+import io.trimfan.transport.Connector;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.SignatureCodec;
+import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
-import java.security.SecureRandom;
+import io.trimfan.transport.netty.NettyConnector;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,21 +48,38 @@ public final class LeafServer implements AutoCloseable {
     private final RootConnections roots = new RootConnections();
     private final LeafMemory memory;
     private final RowAssembler rows;
+    private final EventLoops streamLoop = new EventLoops("stream", 1);
+    private final ResidentTables tables;
     private final AdminServer adminServer;
     private final EventLoops eventLoops;
     private final RegistryClient registry;
+    private volatile boolean expectsRowReuse;
     private volatile @Nullable ModelManager models;
     private volatile @Nullable LeafRecord publishedRecord;
     private volatile @Nullable RootWait rootWait;
-    /** Only {@code loaderThread} accesses it. */
+    // Only loaderThread accesses these.
     private boolean requestPathWarm;
+    private boolean decoderWarm;
 
     /** Starts the health endpoints, which report the leaf as not ready. */
     public LeafServer(LeafOptions options) {
         this.options = options;
         node = options.node();
-        memory = new LeafMemory(options.rowCacheBytes(), node.threadCount(), this::collectGarbage);
-        rows = new RowAssembler(options.rowCacheBytes(), new SecureRandom().nextLong(), meterRegistry);
+        expectsRowReuse = options.expectsRowReuse();
+        TableMemory tableMemory = new TableMemory(options.rowCacheBytes());
+        memory = new LeafMemory(tableMemory, node.threadCount(), this::collectGarbage);
+        EventLoopScheduler streamScheduler = streamLoop.getSchedulers().getFirst();
+        StreamBudget budget = new StreamBudget(streamScheduler.getNanoTime());
+        rows = new RowAssembler(tableMemory, budget, meterRegistry);
+        TlsFiles tls = node.credentials().getTls();
+        Connector connector = new NettyConnector(
+                streamScheduler, tls == null ? null : tls.createClientContext(), CongestionControl.SYSTEM);
+        tables = new ResidentTables(
+                streamScheduler,
+                new StreamClient(streamScheduler, connector, node.credentials(), node.id()),
+                tableMemory,
+                budget,
+                meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());
@@ -63,17 +90,21 @@ public final class LeafServer implements AutoCloseable {
     public void start() {
         CompletableFuture<ModelManager> createdManager = new CompletableFuture<>();
         registry.watchPartition(options.partition(), state -> {
+            tables.setPublishers(state.clusterId(), state.publishers());
+            if (options.allowsRowReuse() && !state.publishers().isEmpty()) {
+                expectsRowReuse = true;
+            }
             if (!createdManager.isDone()) {
                 LeafIdentity identity = new LeafIdentity(state.clusterId(), options.partition(), node.id());
-                createdManager.complete(
-                        new ModelManager(identity, eventLoops.getSchedulers().getFirst(), this::loadModel));
+                createdManager.complete(new ModelManager(
+                        identity,
+                        eventLoops.getSchedulers().getFirst(),
+                        this::loadModel,
+                        options.allowsRowReuse() ? tables : new FixedTables(Map.of())));
             }
             createdManager.join().updateDesiredState(DesiredState.of(state, options.partition()));
         });
-        if (node.warmUp() && options.expectsRowReuse()) {
-            rows.commitInitialMemory();
-            LeafWarmUp.warmUpRowReuse();
-        }
+
         logger.info("Reading the registry at {}", node.registry());
         ModelManager manager = createdManager.join();
         OldGenerationCollector.startThread(this::collectGarbage);
@@ -104,7 +135,7 @@ public final class LeafServer implements AutoCloseable {
         registry.close();
         loaderThread.shutdownNow();
         eventLoops.close();
-        rows.close();
+        streamLoop.close();
         adminServer.close();
     }
 
@@ -137,12 +168,16 @@ public final class LeafServer implements AutoCloseable {
     }
 
     private void warmUpModel(LoadedModel model) {
-        if (!model.warmUp(options.expectsRowReuse())) {
+        boolean isResident = expectsRowReuse;
+        if (isResident && !decoderWarm) {
+            decoderWarm = LeafWarmUp.warmUpDecoder();
+        }
+        if (!model.warmUp(isResident)) {
             logger.warn("The warm-up of {} timed out, so its first requests may be slow", model.getName());
         }
         if (!requestPathWarm) {
             requestPathWarm = true;
-            LeafWarmUp.warmUpScoring(model, options.expectsRowReuse());
+            LeafWarmUp.warmUpScoring(model, isResident);
             // Promotes the long-lived objects now, instead of in long young collections under traffic.
             collectGarbage();
         }

@@ -10,14 +10,12 @@ import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
-import io.trimfan.reuse.CacheReport;
-import io.trimfan.reuse.leaf.ReuseDecoder;
+import io.trimfan.resident.table.ResidentDecoder;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
-import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -31,8 +29,6 @@ import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.Scheduler;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +102,9 @@ public final class LeafSession implements LinkListener {
             return;
         }
         switch (message) {
-            case ScoreRequest request -> handleRequest(request, state);
-            case Message.ObsoleteRequest request ->
-                getLink().send(new MissingRows(request.requestId(), new BitSet(0), null));
+            case ScoreRequest request -> handleRequest(request, frameLength, state);
+            case Message.Demand demand -> rows.getBudget().recordResidentRows(demand.rowCount());
+            case Message.ObsoleteRequest request -> getLink().send(new Message.ObsoleteAnswer(request.requestId()));
             case Ping ping -> {
                 queueDelay.recordFrame(ping.sentNanos(), getNanoTime());
                 getLink().send(ping);
@@ -207,18 +203,26 @@ public final class LeafSession implements LinkListener {
         if (previous == null || state.desiredState().hasUpdateFor(previous.desiredState())) {
             getLink().send(state.desiredState().toMessage(protocolVersion));
         }
+        Message.TableStatus status = state.tables().toStatus();
+        if (protocolVersion >= Message.RESIDENT_PROTOCOL_VERSION
+                && !status.equals(
+                        previous == null
+                                ? Message.TableStatus.NONE
+                                : previous.tables().toStatus())) {
+            getLink().send(status);
+        }
         LoadedModel model = state.activeModel();
         if (previous == null || !Objects.equals(model, previous.activeModel())) {
             getLink().send(model == null ? new Withdrawal() : model.getAnnouncement());
         }
         LoadedModel standby = state.standbyModel();
-        if (protocolVersion >= Message.ROW_REUSE_PROTOCOL_VERSION
+        if (protocolVersion >= Message.STANDBY_PROTOCOL_VERSION
                 && !Objects.equals(standby, previous == null ? null : previous.standbyModel())) {
             getLink().send(new Message.Standby(standby == null ? null : standby.getStandbyAnnouncement()));
         }
     }
 
-    private void handleRequest(ScoreRequest request, ServingState state) {
+    private void handleRequest(ScoreRequest request, int frameLength, ServingState state) {
         long startNanos = getNanoTime();
         long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
         BusyPeriod busyPeriod = roots.getBusyPeriod();
@@ -235,55 +239,69 @@ public final class LeafSession implements LinkListener {
         Message answer =
                 expired ? rejectRequest(request, RejectionReason.EXPIRED) : answerRequest(request, state, startNanos);
         getLink().send(answer);
-        metrics.recordRequiredBytes(countRequiredBytes(request, answer));
+        int requiredBytes = countRequiredBytes(request, answer);
+        metrics.recordRequiredBytes(requiredBytes);
+        rows.getBudget().recordFrame(frameLength, requiredBytes);
         busyPeriod.finishFrame(getNanoTime());
     }
 
-    /** A reuse payload counts with its measured size, in the exchange that scores it. */
-    private int countRequiredBytes(ScoreRequest request, Message answer) {
-        return switch (answer) {
-            case ScoreReply reply
-            when request.requiredBytes() > 0 && reply.requiredBytes() > 0 -> reply.requiredBytes();
-            case MissingRows _ when protocolVersion >= Message.REQUIRED_BYTES_PROTOCOL_VERSION -> 0;
-            default -> request.requiredBytes();
-        };
+    /** A resident payload that is scored counts with its measured size. */
+    private static int countRequiredBytes(ScoreRequest request, Message answer) {
+        return answer instanceof ScoreReply reply && request.requiredBytes() > 0 && reply.requiredBytes() > 0
+                ? reply.requiredBytes()
+                : request.requiredBytes();
     }
 
     private Message answerRequest(ScoreRequest request, ServingState state, long startNanos) {
-        LoadedModel model = state.findModel(request.signatureId(), request.versionId());
+        LoadedModel selected = state.selectModel(request.versionId());
+        boolean isUntrimmed = selected != null && isUntrimmedFor(request, selected.getSignature());
+        // A draining version that reads every feature has the union's signature, but must not take another's frames.
+        boolean namesSelected =
+                selected != null && selected.getAnnouncement().versionId() == Math.abs(request.versionId());
+        LoadedModel model =
+                isUntrimmed && namesSelected ? null : state.findModel(request.signatureId(), request.versionId());
         if (model != null) {
-            return scoreRequest(request, model, model.getSignature(), startNanos);
+            return request.resident()
+                    ? scoreResidentRows(request, model, state, startNanos)
+                    : scoreRequest(request, model, model.getSignature(), startNanos);
         }
-        model = state.selectModel(request.versionId());
-        if (model == null) {
+        if (selected == null) {
             return rejectRequest(request, RejectionReason.NOT_SERVING);
         }
-        Signature required = model.getSignature();
-        if (unionSignature != null
-                && !request.reusesRows()
-                && unionSignature.getId().equals(request.signatureId())
-                && (required.equals(signatureWithinUnion) || unionSignature.containsAll(required))) {
-            signatureWithinUnion = required;
-            return scoreRequest(request, model, unionSignature, startNanos);
+        if (isUntrimmed) {
+            return scoreRequest(request, selected, requireNonNull(unionSignature), startNanos);
         }
         metrics.recordSignatureMismatch();
-        return new SignatureMismatch(request.requestId(), required);
+        return new SignatureMismatch(request.requestId(), selected.getSignature());
+    }
+
+    /** Whether the payload is laid out by the connection's union, and that contains {@code signature}. */
+    private boolean isUntrimmedFor(ScoreRequest request, Signature signature) {
+        if (unionSignature == null
+                || request.resident()
+                || !unionSignature.getId().equals(request.signatureId())
+                || !(signature.equals(signatureWithinUnion) || unionSignature.containsAll(signature))) {
+            return false;
+        }
+        signatureWithinUnion = signature;
+        return true;
     }
 
     private Message scoreRequest(ScoreRequest request, LoadedModel model, Signature payloadSignature, long startNanos) {
-        MemorySegment payload = request.payload().asSegment();
-        if (!request.reusesRows()) {
-            TiledBatch batch = model.wrapPayload(payloadSignature, payload, request.rowCount());
-            return createReply(request, model, scoreBatch(model, batch), null, 0, startNanos);
-        }
-        ReuseDecoder.Result result =
-                rows.assembleBatch(payloadSignature, payload, request.rowCount(), batch -> scoreBatch(model, batch));
-        return switch (result) {
-            case ReuseDecoder.Scored scored ->
-                createReply(request, model, scored.scores(), scored.report(), scored.requiredBytes(), startNanos);
-            case ReuseDecoder.MissingRows missing ->
-                new MissingRows(request.requestId(), missing.rows(), missing.report());
-        };
+        TiledBatch batch = model.wrapPayload(payloadSignature, request.payload().asSegment(), request.rowCount());
+        return createReply(request, model, scoreBatch(model, batch), 0, startNanos);
+    }
+
+    private Message scoreResidentRows(ScoreRequest request, LoadedModel model, ServingState state, long startNanos) {
+        ResidentDecoder.Scored scored = rows.assembleBatch(
+                model.getSignature(),
+                state.tables().getTables(model.getSignature()),
+                request.payload().asSegment(),
+                request.rowCount(),
+                batch -> scoreBatch(model, batch));
+        return scored == null
+                ? rejectRequest(request, RejectionReason.ROWS_UNAVAILABLE)
+                : createReply(request, model, scored.scores(), scored.requiredBytes(), startNanos);
     }
 
     private float[] scoreBatch(LoadedModel model, TiledBatch batch) {
@@ -299,12 +317,7 @@ public final class LeafSession implements LinkListener {
     }
 
     private Message createReply(
-            ScoreRequest request,
-            LoadedModel model,
-            float[] scores,
-            @Nullable CacheReport report,
-            long requiredBytes,
-            long startNanos) {
+            ScoreRequest request, LoadedModel model, float[] scores, long requiredBytes, long startNanos) {
         if (scores.length != request.rowCount()) {
             // A root takes EXPIRED before the timeout for a step of the clock, and closes the connection.
             return rejectRequest(request, RejectionReason.NOT_SERVING);
@@ -317,10 +330,9 @@ public final class LeafSession implements LinkListener {
                 name.version(),
                 model.getSignature().getId(),
                 scores,
-                report,
                 protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos),
-                protocolVersion < Message.DELTA_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos),
-                protocolVersion < Message.REQUIRED_BYTES_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(requiredBytes));
+                protocolVersion < Message.QUEUE_TIME_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos),
+                Ints.saturatedCast(requiredBytes));
     }
 
     private Message rejectRequest(ScoreRequest request, RejectionReason reason) {

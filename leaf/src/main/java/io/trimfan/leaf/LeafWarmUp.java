@@ -20,11 +20,14 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
+import io.trimfan.leaf.table.FixedTables;
+import io.trimfan.leaf.table.StreamBudget;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.WarmUpRunner;
-import io.trimfan.reuse.warmup.ReuseWarmUp;
+import io.trimfan.resident.table.TableMemory;
+import io.trimfan.resident.warmup.ResidentWarmUp;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
@@ -76,6 +79,7 @@ final class LeafWarmUp implements LinkListener {
             LoadedModel.importArtifact(new ModelArtifact(NAME, NAME, MODEL.getBytes(UTF_8), SIGNATURE), null);
 
     private final LoadedModel model;
+    private final @Nullable ResidentWarmUp resident;
 
     private final Iterator<Message> frames;
     private Revision revision = Revision.ZERO;
@@ -85,15 +89,18 @@ final class LeafWarmUp implements LinkListener {
 
     private boolean announced;
 
-    LeafWarmUp(LoadedModel model, List<Message> frames) {
+    /** {@code resident} has the tables that the resident ones of {@code frames} name. */
+    LeafWarmUp(LoadedModel model, List<Message> frames, @Nullable ResidentWarmUp resident) {
         this.model = model;
+        this.resident = resident;
 
         this.frames = Iterators.cycle(frames);
     }
 
-    static void warmUpRowReuse() {
-        try (var _ = WarmUpRunner.start("row reuse", MAX_CPU_TIME, TIMEOUT)) {
-            ReuseWarmUp.decodeRequests();
+    /** Returns whether the JIT compiled the decoder of resident payloads before the warm-up's timeout. */
+    static boolean warmUpDecoder() {
+        try (var _ = WarmUpRunner.start("resident rows", MAX_CPU_TIME, TIMEOUT)) {
+            return ResidentWarmUp.compileDecoder();
         }
     }
 
@@ -102,13 +109,11 @@ final class LeafWarmUp implements LinkListener {
         Signature signature = model.getSignature();
         List<Message> frames = new ArrayList<>(Collections.nCopies(60, generateRequest(model, 3, 0.5)));
         frames.addAll(Collections.nCopies(4, generateRequest(model, 200, 0.9)));
-        if (expectsRowReuse) {
-            for (ReuseWarmUp.Request request : ReuseWarmUp.createRequests(signature)) {
-                frames.add(createRequest(model, true, request.rowCount(), request.payload()));
-            }
-            for (ReuseWarmUp.Request request : ReuseWarmUp.createRequests(signature, signature)) {
-                frames.add(createRequest(model, true, request.rowCount(), request.payload()));
-            }
+        ResidentWarmUp resident =
+                expectsRowReuse && signature.readsScope(Scope.CANDIDATE) ? new ResidentWarmUp(signature) : null;
+        if (resident != null) {
+            resident.getRequests()
+                    .forEach(request -> frames.add(createRequest(model, true, request.rowCount(), request.payload())));
         }
         frames.add(generateRequest(model, 0, 0));
         // Otherwise the first expired frame would deoptimize every leaf at once, just when they are overloaded.
@@ -122,22 +127,28 @@ final class LeafWarmUp implements LinkListener {
                 0,
                 0,
                 Payload.create(FRAGMENTED_PAYLOAD_SIZE, _ -> {})));
-        try (WarmUpRunner runner = WarmUpRunner.start("scoring", MAX_CPU_TIME, TIMEOUT)) {
+        try (resident;
+                WarmUpRunner runner = WarmUpRunner.start("scoring", MAX_CPU_TIME, TIMEOUT)) {
             // The second session's handshake and first frames are then profiled too, as a real connection's will be.
-            new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT / 8, runner);
-            new LeafWarmUp(model, frames).sendFrames(FRAME_COUNT, runner);
+            new LeafWarmUp(model, frames, resident).sendFrames(FRAME_COUNT / 8, runner);
+            new LeafWarmUp(model, frames, resident).sendFrames(FRAME_COUNT, runner);
         }
     }
 
     void sendFrames(int frameCount, WarmUpRunner runner) {
         MeterRegistry meters = Metrics.createRegistry();
-        try (RowAssembler rows = new RowAssembler(ReuseWarmUp.CACHE_CAPACITY, 0, meters);
-                EventLoops eventLoops = new EventLoops(NAME, 1)) {
+        RowAssembler rows = new RowAssembler(
+                resident == null ? new TableMemory(0) : resident.getMemory(), new StreamBudget(0), meters);
+        try (EventLoops eventLoops = new EventLoops(NAME, 1)) {
             EventLoopScheduler scheduler = eventLoops.getSchedulers().getFirst();
             ModelManager models = new ModelManager(
                     IDENTITY,
                     scheduler,
-                    name -> CompletableFuture.completedFuture(name.equals(model.getName()) ? model : MINIMAL_MODEL));
+                    name -> CompletableFuture.completedFuture(name.equals(model.getName()) ? model : MINIMAL_MODEL),
+                    new FixedTables(
+                            resident == null
+                                    ? Map.of()
+                                    : Map.of(model.getSignature().getId(), resident.getTables())));
             models.updateDesiredState(createDeployment(model));
             LeafMetrics metrics = new LeafMetrics(meters);
             int port = LinkServer.listen(
@@ -170,6 +181,7 @@ final class LeafWarmUp implements LinkListener {
         for (Message message : List.of(
                 new Message.Standby(MINIMAL_MODEL.getStandbyAnnouncement()),
                 new Message.Standby(null),
+                Message.TableStatus.NONE,
                 new Message.Progress(),
                 new Message.PauseNotice(false))) {
             MessageCodec.encode(message).joinBuffers().release();
@@ -227,13 +239,13 @@ final class LeafWarmUp implements LinkListener {
         return createRequest(model, false, rowCount, batch.getSegment());
     }
 
-    private static Message createRequest(LoadedModel model, boolean reusesRows, int rowCount, MemorySegment content) {
+    private static Message createRequest(LoadedModel model, boolean isResident, int rowCount, MemorySegment content) {
         Payload payload = copyPayload(content);
         return new ScoreRequest(
                 0,
                 model.getSignature().getId(),
                 model.getAnnouncement().versionId(),
-                reusesRows,
+                isResident,
                 System.nanoTime(),
                 Integer.MAX_VALUE,
                 rowCount,

@@ -8,11 +8,13 @@ import io.trimfan.core.column.ColumnBatch;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.model.Model;
 import io.trimfan.model.importer.ModelImporter;
 import io.trimfan.model.vector.BatchScorer;
 import io.trimfan.model.vector.CompiledModel;
 import io.trimfan.model.vector.UnseenStringCounter;
+import io.trimfan.resident.warmup.ResidentWarmUp;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
 import java.lang.foreign.MemorySegment;
@@ -87,9 +89,23 @@ public final class LoadedModel {
         return signature;
     }
 
-    /** Returns whether the JIT compiled the scorer before the warm-up's timeout. */
+    /** Returns whether the JIT compiled the scorer before the warm-up's timeout, so that no kernel allocates its vectors. */
     boolean warmUp(boolean expectsRowReuse) {
-        return compiledModel.warmUp() && (!expectsRowReuse || compiledModel.warmUpWordKernels());
+        if (!compiledModel.warmUp()) {
+            return false;
+        }
+        if (!expectsRowReuse || !signature.readsScope(Scope.CANDIDATE)) {
+            return true;
+        }
+        BatchScorer scorer = createScorer();
+        try (ResidentWarmUp resident = new ResidentWarmUp(signature)) {
+            return compiledModel.warmUpWordKernels()
+                    && resident.compileKernels(batch -> {
+                        float[] scores = new float[batch.getRowCount()];
+                        scorer.scoreBatch(batch, scores);
+                        return scores;
+                    });
+        }
     }
 
     BatchScorer createScorer() {

@@ -6,12 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.leaf.table.FixedTables;
+import io.trimfan.leaf.table.TableLoader;
+import io.trimfan.leaf.table.TableState;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.RegistryRecords;
@@ -35,13 +40,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a leaf towards its desired state: loads the selected version and a standby version, switches once the selected one
- * is warm, and keeps serving through failed loads. The standby version is a canary by user, or else the target of a rollback.
+ * is warm and has its resident rows, and keeps serving through failed loads. The standby version is a canary by user, or else the target of a rollback.
  *
  * <p>Thread-safe. Only {@code scheduler} accesses the mutable state, which it publishes as a {@link ServingState}.
  */
 public final class ModelManager {
     /** Longer than a frame can be in flight at an ordinary deadline. */
     public static final Duration DRAIN_PERIOD = Duration.ofSeconds(1);
+
+    /** A rollback must take effect within 30 s, so its target then serves plain frames until its rows have loaded. */
+    private static final long MAX_WITHDRAWN_NANOS = SECONDS.toNanos(20);
 
     private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
     private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(8);
@@ -53,6 +61,7 @@ public final class ModelManager {
     private final LeafIdentity identity;
     private final Scheduler scheduler;
     private final ModelLoader loader;
+    private final TableLoader tableLoader;
     private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
     private final Map<ModelVersion, LoadedModel> loadedModels = new LinkedHashMap<>();
     private final Set<ModelVersion> pendingLoads = new HashSet<>();
@@ -60,17 +69,31 @@ public final class ModelManager {
     private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
     private final RegistryRecords records = new RegistryRecords();
     private @Nullable LoadedModel activeModel;
+    private List<Signature> retainedSignatures = List.of();
+    private TableState tables = TableState.EMPTY;
+
+    /** The active version, once a rollback has withdrawn it, and when it must stop. */
+    private @Nullable LoadedModel withdrawnModel;
+
+    private long withdrawalDueNanos;
     private long epoch;
     private Map<ModelVersion, String> digests = Map.of();
     private long releaseCount;
     private boolean withdrawn;
-    private volatile ServingState state =
-            new ServingState(new DesiredState(Topology.EMPTY, null), null, null, List.of(), List.of(), null);
+    private volatile ServingState state = new ServingState(
+            new DesiredState(Topology.EMPTY, null), null, null, List.of(), List.of(), TableState.EMPTY, null);
 
+    /** Creates the manager of a leaf without resident rows. */
     public ModelManager(LeafIdentity identity, Scheduler scheduler, ModelLoader loader) {
+        this(identity, scheduler, loader, new FixedTables(Map.of()));
+    }
+
+    public ModelManager(LeafIdentity identity, Scheduler scheduler, ModelLoader loader, TableLoader tableLoader) {
         this.identity = identity;
         this.scheduler = scheduler;
         this.loader = loader;
+        this.tableLoader = tableLoader;
+        tableLoader.setListener(() -> scheduler.execute(this::reconcileModels));
     }
 
     public LeafIdentity getIdentity() {
@@ -108,6 +131,7 @@ public final class ModelManager {
     private void reconcileModels() {
         DesiredState desiredState = records.getDesiredState(identity.partition());
         Deployment deployment = desiredState.deployment();
+        retainTables();
         if (withdrawn || desiredState.topology().findModel(identity.partition()) == null) {
             retainVersions(List.of());
             activateModel(null);
@@ -127,16 +151,86 @@ public final class ModelManager {
         if (previousCanary != null && !previousCanary.equals(standbyModel) && !previousCanary.equals(activeModel)) {
             drainModel(previousCanary);
         }
+        retainTables();
+        String error = Stream.concat(
+                        loadErrors.values().stream().map(LoadError::message),
+                        loadedModels.values().stream()
+                                .filter(this::hasTableError)
+                                .map(this::describeTableError))
+                .collect(joining("; "));
         state = new ServingState(
                 desiredState,
                 activeModel,
                 standbyModel,
                 drainingModels.stream().filter(model -> !hasReusedName(model)).toList(),
-                loadedModels.keySet().stream().map(ModelVersion::version).toList(),
-                loadErrors.isEmpty()
-                        ? null
-                        : loadErrors.values().stream().map(LoadError::message).collect(joining("; ")));
+                loadedModels.values().stream()
+                        .filter(this::isServable)
+                        .map(model -> model.getName().version())
+                        .toList(),
+                tables,
+                error.isEmpty() ? null : error);
         listeners.forEach(Runnable::run);
+    }
+
+    /** Tells the table loader of a change of the versions, and reads its state. */
+    private void retainTables() {
+        List<Signature> signatures = Streams.concat(
+                        Stream.ofNullable(activeModel), loadedModels.values().stream(), drainingModels.stream())
+                .map(LoadedModel::getSignature)
+                .distinct()
+                .toList();
+        if (!signatures.equals(retainedSignatures)) {
+            retainedSignatures = signatures;
+            tableLoader.retainSignatures(signatures);
+        }
+        tables = tableLoader.getState();
+    }
+
+    private boolean hasSettledTables(LoadedModel model) {
+        return tables.settledIds().contains(model.getSignature().getId());
+    }
+
+    private boolean hasTableError(LoadedModel model) {
+        return tables.errors().containsKey(model.getSignature().getId());
+    }
+
+    private String describeTableError(LoadedModel model) {
+        return "cannot hold the rows of %s: %s; raise --row-cache-megabytes, or give the leaf more memory"
+                .formatted(
+                        model.getName(),
+                        tables.errors().get(model.getSignature().getId()));
+    }
+
+    /** One plain partition makes requests fetch every row, so a version whose rows do not fit does not replace one whose rows do. */
+    private boolean isServable(LoadedModel model) {
+        return model.equals(activeModel)
+                || (hasSettledTables(model)
+                        && !(hasTableError(model)
+                                && activeModel != null
+                                && !tables.getTables(activeModel.getSignature()).isEmpty()));
+    }
+
+    /** Whether a rollback has withdrawn the active version, and cannot wait any longer for the rows of {@code replacement}. */
+    private boolean isWithdrawalDue(Deployment deployment, LoadedModel replacement) {
+        return isWithdrawn(deployment)
+                && (hasSettledTables(replacement)
+                        || (Objects.equals(withdrawnModel, activeModel)
+                                && scheduler.getNanoTime() - withdrawalDueNanos >= 0));
+    }
+
+    private boolean isWithdrawn(Deployment deployment) {
+        return activeModel != null
+                && activeModel.getName().model().equals(deployment.model())
+                && deployment.isWithdrawnVersion(activeModel.getName().version(), identity.leafId());
+    }
+
+    private void trackWithdrawal(Deployment deployment) {
+        LoadedModel model = isWithdrawn(deployment) ? activeModel : null;
+        if (model != null && !model.equals(withdrawnModel)) {
+            withdrawalDueNanos = scheduler.getNanoTime() + MAX_WITHDRAWN_NANOS;
+            scheduler.schedule(MAX_WITHDRAWN_NANOS, this::reconcileModels);
+        }
+        withdrawnModel = model;
     }
 
     private @Nullable LoadedModel findStandbyModel(@Nullable Deployment deployment) {
@@ -144,6 +238,7 @@ public final class ModelManager {
         return loadedModels.values().stream()
                 .filter(model -> activeModel != null
                         && !model.equals(activeModel)
+                        && isServable(model)
                         && model.getName().model().equals(activeModel.getName().model())
                         && (canaryVersion == null
                                 || canaryVersion.equals(model.getName().version())))
@@ -207,15 +302,19 @@ public final class ModelManager {
         retainVersions(List.of(stable, selected, standby));
 
         // A leaf that has just started waits for its standby version too, since it may lose the registry at any time.
-        if (activeModel == null && !loadedModels.containsKey(standby) && !loadErrors.containsKey(standby)) {
+        LoadedModel standbyModel = loadedModels.get(standby);
+        if (activeModel == null
+                && (standbyModel == null ? !loadErrors.containsKey(standby) : !hasSettledTables(standbyModel))) {
             return;
         }
         LoadedModel model = loadedModels.get(selected);
         if (model == null && loadErrors.containsKey(selected)) {
             model = loadedModels.get(stable);
         }
-        if (model != null) {
+        if (model != null && (isServable(model) || isWithdrawalDue(deployment, model))) {
             activateModel(model);
+        } else {
+            trackWithdrawal(deployment);
         }
     }
 
@@ -304,6 +403,7 @@ public final class ModelManager {
             drainModel(activeModel);
         }
         activeModel = model;
+        withdrawnModel = null;
     }
 
     private void drainModel(LoadedModel model) {

@@ -4,52 +4,50 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.TiledBatch;
-import io.trimfan.reuse.leaf.ReuseDecoder;
-import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.leaf.table.StreamBudget;
+import io.trimfan.resident.table.ResidentDecoder;
+import io.trimfan.resident.table.RowTable;
+import io.trimfan.resident.table.TableMemory;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The leaf's side of row reuse: one cache for all roots, and a decoder for each serving thread. Thread-safe. */
-public final class RowAssembler implements AutoCloseable {
-    private static final long MAX_INITIAL_BYTES = 512 << 20;
-
-    private final TrimmedRowCache cache;
-    private final long initialBytes;
-    private final Map<Thread, ReuseDecoder> decoders = new ConcurrentHashMap<>();
+/** The serving threads' access to a leaf's tables, with a decoder for each. Thread-safe. */
+public final class RowAssembler {
+    private final TableMemory memory;
+    private final StreamBudget budget;
+    private final Map<Thread, ResidentDecoder> decoders = new ConcurrentHashMap<>();
     private final Counter reusedRows;
-    private final Counter incompleteFrames;
 
-    /** {@code seed} must differ each time that a leaf starts. */
-    public RowAssembler(long cacheBytes, long seed, MeterRegistry registry) {
-        cache = new TrimmedRowCache(cacheBytes, seed);
-        initialBytes = Math.min(cacheBytes / 3, MAX_INITIAL_BYTES);
+    public RowAssembler(TableMemory memory, StreamBudget budget, MeterRegistry registry) {
+        this.memory = memory;
+        this.budget = budget;
         reusedRows = registry.counter("trimfan.leaf.reused.rows");
-        incompleteFrames = registry.counter("trimfan.leaf.rejections", "reason", "ROW_NOT_CACHED");
-        registry.gauge("trimfan.leaf.row.cache.bytes", cache, rows -> (double) rows.getCommittedSize());
     }
 
-    /** Starts to commit the memory that a cold cache fills fastest; see journal/fused-scoring.md. */
-    void commitInitialMemory() {
-        cache.commitMemory(initialBytes);
+    StreamBudget getBudget() {
+        return budget;
     }
 
-    /** Passes a reuse payload's batch to {@code scorer}, unless rows are missing. */
-    ReuseDecoder.Result assembleBatch(
-            Signature signature, MemorySegment payload, int rowCount, Function<TiledBatch, float[]> scorer) {
-        ReuseDecoder decoder = decoders.computeIfAbsent(Thread.currentThread(), _ -> new ReuseDecoder(cache));
-        ReuseDecoder.Result result = decoder.decodePayload(signature, payload, rowCount, scorer);
-        if (result instanceof ReuseDecoder.Scored scored) {
-            reusedRows.increment(scored.reusedRowCount());
-        } else if (rowCount > 0) {
-            incompleteFrames.increment();
+    /** Passes a resident payload's batch to {@code scorer}. Returns null unless {@code tables} have exactly its rows. */
+    ResidentDecoder.@Nullable Scored assembleBatch(
+            Signature signature,
+            List<RowTable> tables,
+            MemorySegment payload,
+            int rowCount,
+            Function<TiledBatch, float[]> scorer) {
+        if (tables.isEmpty()) {
+            return null;
         }
-        return result;
-    }
-
-    @Override
-    public void close() {
-        cache.close();
+        ResidentDecoder decoder = decoders.computeIfAbsent(Thread.currentThread(), _ -> new ResidentDecoder(memory));
+        ResidentDecoder.Scored scored = decoder.decodePayload(signature, tables, payload, rowCount, scorer);
+        if (scored != null) {
+            reusedRows.increment(scored.residentRowCount());
+            budget.recordResidentRows(scored.residentRowCount());
+        }
+        return scored;
     }
 }

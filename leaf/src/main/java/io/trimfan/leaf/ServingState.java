@@ -3,6 +3,7 @@ package io.trimfan.leaf;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.leaf.table.TableState;
 import io.trimfan.transport.Message.DesiredState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param activeModel the announced version, or null while the leaf accepts no new requests
  * @param standbyModel the other loaded version, which scores only the frames that name it
  * @param drainingModels recently replaced versions, latest first, which still score the frames already on their way
+ * @param tables the resident rows of the versions
  * @param error why a version that the leaf needs has not loaded
  */
 public record ServingState(
@@ -21,6 +23,7 @@ public record ServingState(
         @Nullable LoadedModel standbyModel,
         List<LoadedModel> drainingModels,
         List<String> loadedVersions,
+        TableState tables,
         @Nullable String error) {
     /** Returns the standby version if it is a canary by user, so that roots send it frames. */
     @Nullable

@@ -13,9 +13,10 @@ import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.leaf.table.StreamBudget;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
-import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.resident.table.TableMemory;
 import io.trimfan.transport.FakeLink;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.ManualScheduler;
@@ -33,11 +34,9 @@ import io.trimfan.transport.Payload;
 import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,9 +51,14 @@ class LeafSessionTest {
     private static final Topology TOPOLOGY =
             Topology.EMPTY.addPartitions(List.of("p0")).assignModel("click", List.of("p0"));
     private static final Map<String, LoadedModel> VERSIONS = Map.of(
-            "v1", TestModels.createVersion("v1", "likes", 1),
-            "v2", TestModels.createVersion("v2", "likes", 2),
-            "v3", TestModels.createVersion("v3", "views", 3));
+            "v1",
+            TestModels.createVersion("v1", "likes", 1),
+            "v2",
+            TestModels.createVersion("v2", "likes", 2),
+            "v3",
+            TestModels.createVersion("v3", "views", 3),
+            "all",
+            TestModels.createVersionOfEveryFeature("all"));
     private static final Signature LIKES = VERSIONS.get("v1").getSignature();
     private static final Signature VIEWS = VERSIONS.get("v3").getSignature();
     private static final Deployment STABLE = Deployment.of("click", "v1", 1, CHANGE);
@@ -66,8 +70,7 @@ class LeafSessionTest {
     private final ModelManager models = new ModelManager(
             IDENTITY, scheduler, name -> CompletableFuture.completedFuture(VERSIONS.get(name.version())));
 
-    @AutoClose
-    private final RowAssembler rows = new RowAssembler(TrimmedRowCache.MIN_CAPACITY, 1, meters);
+    private final RowAssembler rows = new RowAssembler(new TableMemory(0), new StreamBudget(0), meters);
 
     private final RootConnections roots = new RootConnections();
     private final LeafSession session =
@@ -191,6 +194,18 @@ class LeafSessionTest {
     }
 
     @Test
+    void drainingVersionThatReadsEveryFeatureDoesNotScoreAnotherVersionsUntrimmedFrame() {
+        completeHandshake(2);
+        startCanary("all");
+        applyDeployment(STABLE.startCanary(new Canary("all", 100, List.of(IDENTITY.leafId())), CHANGE)
+                .rollBack(null, CHANGE));
+        Signature union = TestModels.CATALOG.getUnionSignature();
+        session.onMessage(new Message.UnionDefinition(union), 0);
+
+        assertScore(sendRequest(union, link.getLatest(Announcement.class).versionId(), 5, 6), "v1", 5);
+    }
+
+    @Test
     void rootOfProtocolVersion1GetsNoStandbyAndNoRowReuse() {
         completeHandshake(1);
         startCanary("v2");
@@ -198,7 +213,7 @@ class LeafSessionTest {
 
         assertThat(link.getMessages())
                 .startsWith(new Message.Welcome(1, IDENTITY))
-                .endsWith(new Message.MissingRows(REQUEST_ID, new BitSet(), null))
+                .endsWith(new Message.ObsoleteAnswer(REQUEST_ID))
                 .noneMatch(Standby.class::isInstance);
         assertScore(sendRequest(LIKES, ANY_VERSION, 5), "v2", 10);
     }

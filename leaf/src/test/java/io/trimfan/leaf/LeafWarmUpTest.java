@@ -34,7 +34,7 @@ class LeafWarmUpTest {
     }
 
     private static LeafWarmUp createWarmUp(Message frame) {
-        return new LeafWarmUp(LeafWarmUp.MINIMAL_MODEL, List.of(frame));
+        return new LeafWarmUp(LeafWarmUp.MINIMAL_MODEL, List.of(frame), null);
     }
 
     private static void assertWarmUpFails(LeafWarmUp warmUp) {

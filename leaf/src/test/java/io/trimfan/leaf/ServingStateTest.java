@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.leaf.table.TableState;
 import io.trimfan.transport.Message.DesiredState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,13 @@ class ServingStateTest {
 
     private static ServingState createState(LoadedModel active, LoadedModel standby, LoadedModel... draining) {
         return new ServingState(
-                new DesiredState(Topology.EMPTY, null), active, standby, List.of(draining), List.of(), null);
+                new DesiredState(Topology.EMPTY, null),
+                active,
+                standby,
+                List.of(draining),
+                List.of(),
+                TableState.EMPTY,
+                null);
     }
 
     private static int getActiveId(LoadedModel model) {

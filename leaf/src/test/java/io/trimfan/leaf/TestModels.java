@@ -18,6 +18,13 @@ final class TestModels {
 
     private TestModels() {}
 
+    static LoadedModel createVersionOfEveryFeature(String version) {
+        String json = """
+                {"format": "linear", "bias": 0, "terms": [{"feature": "likes", "weight": 1}, {"feature": "views", "weight": 1}]}""";
+        return new LoadedModel(
+                new ModelVersion("click", version), ModelImporter.importModel(json.getBytes(UTF_8), CATALOG));
+    }
+
     static LoadedModel createVersion(String version, String featureName, int weight) {
         String json = """
                 {"format": "linear", "bias": 0, "terms": [{"feature": "%s", "weight": %d}]}""".formatted(featureName, weight);

@@ -37,6 +37,13 @@ public final class ResidentFormat {
                 .toList());
     }
 
+    /** Returns the least size that a row's candidate features have in a plain payload. */
+    public static long computeMinRowBitCount(Signature signature) {
+        return createLayouts(signature).stream()
+                .mapToLong(layout -> (long) Byte.SIZE * layout.getPrefixSize() - layout.getPaddingBitCount())
+                .sum();
+    }
+
     /** Returns the layouts of a row that is trimmed to {@code signature}: one per candidate group, in canonical order. */
     public static List<GroupLayout> createLayouts(Signature signature) {
         return signature.getGroups().stream()

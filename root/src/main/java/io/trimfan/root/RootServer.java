@@ -50,9 +50,6 @@ public final class RootServer implements AutoCloseable {
     /** Rows that are fetched before the change feed's first proof must be fetched again, so a root waits this long. */
     private static final Duration FEED_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Bounds how long a slow or paused leaf delays the start. */
-    private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(5);
-
     /** Bounds how long the preloading of the cache delays the start, after the warm-up that it overlaps. */
     private static final Duration PRELOAD_TIMEOUT = Duration.ofSeconds(3);
 
@@ -67,6 +64,7 @@ public final class RootServer implements AutoCloseable {
     private final SenderPool senders;
     private final EngineSettings settings;
     private final ScoringEngine engine;
+    private final @Nullable IndexSubscription indexSubscription;
     private final @Nullable TraceExporter traces;
     private final @Nullable FeatureLog featureLog;
     private volatile @Nullable ApiServer apiServer;
@@ -99,7 +97,7 @@ public final class RootServer implements AutoCloseable {
                 node.credentials(),
                 (long) options.cacheMegabytes() << 20,
                 options.trimming(),
-                options.rowReuse(),
+                options.trimming() && options.rowReuse().isEnabled(node.isLoopback()),
                 new SplittableRandom().nextLong());
         engine = new ScoringEngine(
                 settings,
@@ -107,6 +105,7 @@ public final class RootServer implements AutoCloseable {
                 RowSource.of(store),
                 () -> registry.isConnected() && registry.getSession().isResponsive(),
                 meterRegistry);
+        indexSubscription = settings.usesIndex() ? new IndexSubscription(engine.getIndex(), node, sslContext) : null;
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {
             meterRegistry.gauge(
@@ -127,7 +126,12 @@ public final class RootServer implements AutoCloseable {
         // A leaf without the registry may be the only node that remembers a lost change.
         engine.setLeafStateListener(
                 state -> registry.checkAdoptedRecords(state.topology(), state.deployment(), state.digests()));
-        registry.watchCluster(engine::updateClusterState);
+        registry.watchCluster(state -> {
+            if (indexSubscription != null) {
+                indexSubscription.setPublishers(state.clusterId(), state.publishers());
+            }
+            engine.updateClusterState(state);
+        });
         startWitness();
         long feedDeadlineNanos =
                 System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
@@ -140,7 +144,7 @@ public final class RootServer implements AutoCloseable {
                     preloadCache(preloader);
                 });
         if (node.warmUp()) {
-            RootWarmUp.warmUp(settings, settings.rowReuse().isEnabled(node.isLoopback()), engine, store, senders);
+            RootWarmUp.warmUp(settings, engine, store, senders);
         }
         logger.info("Reading the registry at {}", node.registry());
         while (!engine.isReady() || !store.getAccess().allowsReads()) {
@@ -150,8 +154,9 @@ public final class RootServer implements AutoCloseable {
         if (!preloadThread.join(PRELOAD_TIMEOUT)) {
             preloader.cancelLoading();
         }
-        logger.info("Reading what the leaves have cached");
-        engine.readLeafJournals(JOURNAL_TIMEOUT).join();
+        if (indexSubscription != null) {
+            indexSubscription.waitForIndex();
+        }
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
         ApiServer server = ApiServer.start(
@@ -234,6 +239,9 @@ public final class RootServer implements AutoCloseable {
             startedWitness.close();
         }
         registry.close();
+        if (indexSubscription != null) {
+            indexSubscription.close();
+        }
         workers.close();
         senders.close();
         store.close();

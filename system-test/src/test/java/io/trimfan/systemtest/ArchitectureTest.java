@@ -34,12 +34,12 @@ class ArchitectureTest {
             store          | core node transport
             ingest         | core node store
             storeserver    | core node transport store
-            transport      | core node reuse
+            transport      | core node
             registry       | core node
             registryserver | core node registry
             launcher       | core node registry store ingest
-            leaf           | core node registry transport model reuse resident stream
-            root           | core node registry transport store api reuse resident stream
+            leaf           | core node registry transport model resident stream
+            root           | core node registry transport store api resident stream
             bench          | core node registry store api client model launcher
             """)
     void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {

@@ -11,9 +11,8 @@ import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.Topology;
-import io.trimfan.reuse.CacheReport;
-import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a root and a leaf say to each other. A leaf answers requests in the order received. */
@@ -21,10 +20,10 @@ public sealed interface Message {
     /** The oldest protocol version that this release speaks. */
     int MIN_PROTOCOL_VERSION = 1;
 
-    int MAX_PROTOCOL_VERSION = 7;
+    int MAX_PROTOCOL_VERSION = 8;
 
-    /** The first protocol version with the current reuse payloads, version IDs and {@link Standby}. */
-    int ROW_REUSE_PROTOCOL_VERSION = 2;
+    /** The first protocol version with version IDs and {@link Standby}. */
+    int STANDBY_PROTOCOL_VERSION = 2;
 
     /** The first protocol version with deployments of record version 2, and with the scoring time in a reply. */
     int USER_CANARY_PROTOCOL_VERSION = 3;
@@ -32,11 +31,8 @@ public sealed interface Message {
     /** The first protocol version with {@link Acknowledgement} and {@link PauseNotice}. */
     int ACKNOWLEDGEMENT_PROTOCOL_VERSION = 3;
 
-    /** The first protocol version in which a reuse payload may have a delta, and a reply has the time in the leaf's queue. */
-    int DELTA_PROTOCOL_VERSION = 4;
-
-    /** The first protocol version in which a reuse payload without rows asks for a cache report. */
-    int EMPTY_FRAME_PROTOCOL_VERSION = 4;
+    /** The first protocol version in which a reply has the time in the leaf's queue. */
+    int QUEUE_TIME_PROTOCOL_VERSION = 4;
 
     /** The first protocol version with {@link CatalogRequest}. */
     int CATALOG_PROTOCOL_VERSION = 5;
@@ -44,11 +40,11 @@ public sealed interface Message {
     /** The first protocol version with {@link Progress}. */
     int PROGRESS_PROTOCOL_VERSION = 6;
 
-    /** The first protocol version in which a leaf measures the required bytes of a reuse payload. */
-    int REQUIRED_BYTES_PROTOCOL_VERSION = 6;
-
     /** The first protocol version with {@link DesiredState#digests}. */
     int DIGEST_PROTOCOL_VERSION = 7;
+
+    /** The first protocol version with {@link TableStatus}, which a resident payload and a {@link Demand} require. */
+    int RESIDENT_PROTOCOL_VERSION = 8;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
@@ -138,6 +134,22 @@ public sealed interface Message {
     /** The other version that the leaf has loaded, if any. It scores only the requests that name it. */
     record Standby(@Nullable Announcement version) implements Message {}
 
+    /**
+     * The signatures for which the leaf accepts resident payloads. There are none until the first such message.
+     *
+     * @param paused whether the leaf has stopped its stream, because that costs more bytes than its frames save
+     */
+    record TableStatus(Set<SignatureId> signatureIds, boolean paused) implements Message {
+        public static final TableStatus NONE = new TableStatus(Set.of(), false);
+
+        public TableStatus {
+            signatureIds = Set.copyOf(signatureIds);
+        }
+    }
+
+    /** Tells a leaf with a paused stream how many resident rows it would have been asked for since the last such message. */
+    record Demand(long rowCount) implements Message {}
+
     /** The leaf accepts no new requests, because it is draining or has no model. */
     record Withdrawal() implements Message {}
 
@@ -175,16 +187,16 @@ public sealed interface Message {
      *
      * @param signatureId the signature that the payload is laid out by
      * @param versionId the version to score with. If the leaf no longer has it, any version with the signature scores.
-     * @param reusesRows whether the payload refers to rows in the leaf's cache, instead of holding every column
+     * @param resident whether the payload names rows in the leaf's tables, instead of holding every column
      * @param sentNanos the root's monotonic clock, from which the leaf estimates the time spent in queues
-     * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover. For a reuse
+     * @param requiredBytes the size of the features that the model reads, or 0 in a resend, hedge or failover. For a resident
      *     payload it is a lower bound.
      */
     record ScoreRequest(
             long requestId,
             SignatureId signatureId,
             int versionId,
-            boolean reusesRows,
+            boolean resident,
             long sentNanos,
             int timeoutMicros,
             int rowCount,
@@ -192,20 +204,18 @@ public sealed interface Message {
             Payload payload)
             implements Request {}
 
-    /** A cache query or reuse payload of protocol version 1. An answer without rows makes that root send a plain frame. */
+    /** A request that refers to the row cache of a leaf before protocol version 8. */
     record ObsoleteRequest(long requestId) implements Request {}
 
-    /** The rows of a reuse payload that the leaf's cache lacks. */
-    record MissingRows(
-            long requestId, BitSet rows, @Nullable CacheReport cacheReport) implements Answer {}
+    /** Answers an {@link ObsoleteRequest}: the leaf has cached nothing. That root then sends a plain frame. */
+    record ObsoleteAnswer(long requestId) implements Answer {}
 
     /**
      * The scores of a request, with the version that computed them and that version's signature.
      *
-     * @param cacheReport null unless the request had a reuse payload
      * @param scoringNanos the time that the model took, or 0 before protocol version 3
      * @param queueNanos the time that the frame waited for the leaf's thread, or 0 before protocol version 4
-     * @param requiredBytes the size of the values that a reuse payload stood for, or 0 before protocol version 6
+     * @param requiredBytes the size of the values that a resident payload stood for, and otherwise 0
      */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.
     record ScoreReply(
@@ -214,32 +224,27 @@ public sealed interface Message {
             String version,
             SignatureId signatureId,
             float[] scores,
-            @Nullable CacheReport cacheReport,
             int scoringNanos,
             int queueNanos,
             int requiredBytes)
             implements Answer {
-        public ScoreReply(
-                long requestId,
-                String model,
-                String version,
-                SignatureId signatureId,
-                float[] scores,
-                @Nullable CacheReport cacheReport) {
-            this(requestId, model, version, signatureId, scores, cacheReport, 0, 0, 0);
+        public ScoreReply(long requestId, String model, String version, SignatureId signatureId, float[] scores) {
+            this(requestId, model, version, signatureId, scores, 0, 0, 0);
         }
     }
 
     /** Rejects a request whose payload the leaf's model cannot read, and names the signature that it can. */
     record SignatureMismatch(long requestId, Signature requiredSignature) implements Answer {}
 
-    /** Rejects a request for a reason that no resend to this leaf can correct. */
+    /** Rejects a request for a reason other than its signature. */
     record Rejection(long requestId, RejectionReason reason) implements Answer {}
 
     /** The names are part of the wire format. */
     enum RejectionReason {
         NOT_SERVING,
-        EXPIRED
+        EXPIRED,
+        /** The leaf's tables do not have exactly the rows that a resident payload names. */
+        ROWS_UNAVAILABLE
     }
 
     /** A message between a publisher and a subscriber. The {@code stream} module defines {@code kind} and the payload. */

@@ -8,11 +8,9 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.SignatureId;
-import io.trimfan.reuse.CacheReport;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
-import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -25,9 +23,9 @@ import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Converts messages to and from frames. The request path is binary; the rare control messages are JSON. Protocol version 2 only
@@ -47,7 +45,7 @@ public final class MessageCodec {
     private static final int REJECTION = 11;
     private static final int PING = 12;
     private static final int CACHE_QUERY = 13;
-    private static final int MISSING_ROWS = 14;
+    private static final int OBSOLETE_ANSWER = 14;
     private static final int STANDBY = 15;
     private static final int ACKNOWLEDGEMENT = 16;
     private static final int PAUSE_NOTICE = 17;
@@ -55,17 +53,16 @@ public final class MessageCodec {
     private static final int CATALOG_REPLY = 19;
     private static final int PROGRESS = 20;
     private static final int STREAM_FRAME = 21;
+    private static final int TABLE_STATUS = 22;
+    private static final int DEMAND = 23;
 
-    // The kinds of a score request's payload.
+    // The kinds of a score request's payload. The others are obsolete.
     private static final int PLAIN_PAYLOAD = 0;
-    private static final int OBSOLETE_PAYLOAD = 1;
-    private static final int REUSE_PAYLOAD = 2;
+    private static final int RESIDENT_PAYLOAD = 3;
 
+    // The parts of an empty cache report, which a root before protocol version 8 requires of an ObsoleteAnswer.
     private static final int REPORT_FIELDS_LENGTH = Long.BYTES + Integer.BYTES + 1;
-
-    // The flags of a cache report.
-    private static final int STORED_ALL_ROWS = 1;
-    private static final int HAS_BASE_REPORT = 2;
+    private static final int REPORT_BODY_LENGTH = Short.BYTES;
 
     /** Enough for a reply of 1,000 scores. */
     private static final int INITIAL_BODY_CAPACITY = 5_000;
@@ -78,7 +75,7 @@ public final class MessageCodec {
         if (message instanceof ScoreRequest request) {
             header.writeLongLE(request.requestId());
             SignatureCodec.writeId(header, request.signatureId());
-            header.writeByte(request.reusesRows() ? REUSE_PAYLOAD : PLAIN_PAYLOAD)
+            header.writeByte(request.resident() ? RESIDENT_PAYLOAD : PLAIN_PAYLOAD)
                     .writeLongLE(request.sentNanos())
                     .writeIntLE(request.timeoutMicros())
                     .writeIntLE(request.rowCount())
@@ -135,16 +132,23 @@ public final class MessageCodec {
                 fields.writeLongLE(request.requestId());
                 yield CACHE_QUERY;
             }
-            case MissingRows missing -> {
-                fields.writeLongLE(missing.requestId());
-                writeReport(missing.cacheReport(), fields, body);
-                body.writeBytes(missing.rows().toByteArray());
-                yield MISSING_ROWS;
+            case Message.ObsoleteAnswer answer -> {
+                fields.writeLongLE(answer.requestId()).writeZero(REPORT_FIELDS_LENGTH);
+                body.writeZero(REPORT_BODY_LENGTH);
+                yield OBSOLETE_ANSWER;
+            }
+            case Message.TableStatus status -> {
+                fields.writeBoolean(status.paused());
+                status.signatureIds().forEach(id -> SignatureCodec.writeId(body, id));
+                yield TABLE_STATUS;
+            }
+            case Message.Demand demand -> {
+                fields.writeLongLE(demand.rowCount());
+                yield DEMAND;
             }
             case ScoreReply reply -> {
                 fields.writeLongLE(reply.requestId());
                 SignatureCodec.writeId(fields, reply.signatureId());
-                writeReport(reply.cacheReport(), fields, body);
                 if (reply.scoringNanos() != 0 || reply.queueNanos() != 0 || reply.requiredBytes() != 0) {
                     fields.writeIntLE(reply.scoringNanos())
                             .writeIntLE(reply.queueNanos())
@@ -197,7 +201,9 @@ public final class MessageCodec {
                     new SignatureMismatch(fields.readLongLE(), SignatureCodec.readSignature(body));
                 case REJECTION -> new Rejection(fields.readLongLE(), RejectionReason.valueOf(readString(body)));
                 case CACHE_QUERY -> new Message.ObsoleteRequest(fields.readLongLE());
-                case MISSING_ROWS -> readMissingRows(fields, body);
+                case OBSOLETE_ANSWER -> new Message.ObsoleteAnswer(fields.readLongLE());
+                case TABLE_STATUS -> readTableStatus(fields, body);
+                case DEMAND -> new Message.Demand(fields.readLongLE());
                 case STREAM_FRAME -> new Message.StreamFrame(fields.readUnsignedByte(), frame.body());
                 case PING -> new Ping(fields.readLongLE());
                 default -> throw new ProtocolException("message type %d is unknown", frame.getType());
@@ -211,7 +217,7 @@ public final class MessageCodec {
         long requestId = fields.readLongLE();
         SignatureId signatureId = SignatureCodec.readId(fields);
         int payloadKind = fields.readByte();
-        if (payloadKind == OBSOLETE_PAYLOAD) {
+        if (payloadKind != PLAIN_PAYLOAD && payloadKind != RESIDENT_PAYLOAD) {
             return new Message.ObsoleteRequest(requestId);
         }
         long sentNanos = fields.readLongLE();
@@ -222,7 +228,7 @@ public final class MessageCodec {
                 requestId,
                 signatureId,
                 readVersionId(fields),
-                payloadKind == REUSE_PAYLOAD,
+                payloadKind == RESIDENT_PAYLOAD,
                 sentNanos,
                 timeoutMicros,
                 rowCount,
@@ -233,7 +239,6 @@ public final class MessageCodec {
     private static ScoreReply readReply(ByteBuf fields, ByteBuf body) {
         long requestId = fields.readLongLE();
         SignatureId signatureId = SignatureCodec.readId(fields);
-        CacheReport report = readReport(fields, body, true);
         int scoringNanos = fields.isReadable() ? fields.readIntLE() : 0;
         int queueNanos = fields.isReadable() ? fields.readIntLE() : 0;
         int requiredBytes = fields.isReadable() ? fields.readIntLE() : 0;
@@ -243,16 +248,17 @@ public final class MessageCodec {
                 readString(body),
                 signatureId,
                 readScores(body),
-                report,
                 scoringNanos,
                 queueNanos,
                 requiredBytes);
     }
 
-    private static MissingRows readMissingRows(ByteBuf fields, ByteBuf body) {
-        long requestId = fields.readLongLE();
-        CacheReport report = readReport(fields, body, true);
-        return new MissingRows(requestId, BitSet.valueOf(body.nioBuffer()), report);
+    private static Message readTableStatus(ByteBuf fields, ByteBuf body) {
+        Set<SignatureId> ids = new HashSet<>();
+        while (body.isReadable()) {
+            ids.add(SignatureCodec.readId(body));
+        }
+        return new Message.TableStatus(ids, fields.readBoolean());
     }
 
     private static void writeAnnouncement(Announcement announcement, ByteBuf fields, ByteBuf body) {
@@ -292,38 +298,6 @@ public final class MessageCodec {
 
     private static int readVersionId(ByteBuf fields) {
         return fields.isReadable() ? fields.readIntLE() : Message.ANY_VERSION;
-    }
-
-    private static void writeReport(@Nullable CacheReport report, ByteBuf fields, ByteBuf body) {
-        if (report != null) {
-            fields.writeLongLE(report.firstPosition())
-                    .writeIntLE(report.duplicateRowCount())
-                    .writeByte((report.storedAllRows() ? STORED_ALL_ROWS : 0)
-                            | (report.baseReport() != null ? HAS_BASE_REPORT : 0));
-            body.writeShortLE(report.changes().length);
-            for (long change : report.changes()) {
-                body.writeLongLE(change);
-            }
-            // The header has no room for a second report.
-            writeReport(report.baseReport(), body, body);
-        }
-    }
-
-    private static @Nullable CacheReport readReport(ByteBuf fields, ByteBuf body, boolean allowsBase) {
-        if (!fields.isReadable(REPORT_FIELDS_LENGTH)) {
-            return null;
-        }
-        long firstPosition = fields.readLongLE();
-        int duplicateRowCount = fields.readIntLE();
-        int flags = fields.readByte();
-        long[] changes = new long[body.readUnsignedShortLE()];
-        body.readSlice(changes.length * Long.BYTES)
-                .nioBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer()
-                .get(changes);
-        CacheReport baseReport = allowsBase && (flags & HAS_BASE_REPORT) != 0 ? readReport(body, body, false) : null;
-        return new CacheReport(firstPosition, changes, duplicateRowCount, (flags & STORED_ALL_ROWS) != 0, baseReport);
     }
 
     private static int writeJson(int type, Message message, ByteBuf body) {

@@ -13,11 +13,9 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
-import io.trimfan.reuse.CacheReport;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
-import io.trimfan.transport.Message.MissingRows;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.Refusal;
 import io.trimfan.transport.Message.Rejection;
@@ -28,9 +26,9 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -54,7 +52,7 @@ class MessageCodecTest {
 
             Message decoded = MessageCodec.decode(Frame.read(bytes, Frame.MAX_BODY_LENGTH));
             assertThat(bytes.readableBytes()).isZero();
-            if (message instanceof ScoreReply || message instanceof MissingRows) {
+            if (message instanceof ScoreReply) {
                 assertThat(decoded).usingRecursiveComparison().isEqualTo(message);
             } else {
                 assertThat(decoded).isEqualTo(message);
@@ -94,7 +92,7 @@ class MessageCodecTest {
         for (int count = 0; count < mutationCount && body.isReadable(); count++) {
             body.setByte(random.nextInt(body.readableBytes()), random.nextInt());
         }
-        int type = random.nextInt(4) == 0 ? random.nextInt(20) : original.getType();
+        int type = random.nextInt(4) == 0 ? random.nextInt(24) : original.getType();
         int bodyLength = random.nextBoolean() ? body.readableBytes() : random.nextInt(body.readableBytes() + 1);
         Frame mutated = Frame.of(type, original.header(), Payload.of(body.slice(0, bodyLength)));
 
@@ -131,20 +129,6 @@ class MessageCodecTest {
         byte[] content = new byte[random.nextInt(100)];
         random.nextBytes(content);
         Payload payload = Payload.of(Unpooled.wrappedBuffer(content));
-        CacheReport report = random.nextBoolean()
-                ? null
-                : new CacheReport(
-                        random.nextLong(),
-                        random.longs(random.nextInt(5)).toArray(),
-                        random.nextInt(),
-                        random.nextBoolean(),
-                        random.nextBoolean()
-                                ? null
-                                : new CacheReport(
-                                        random.nextLong(),
-                                        random.longs(random.nextInt(5)).toArray(),
-                                        0,
-                                        true));
         return List.of(
                 new Hello(1, 2, LEAF, "token"),
                 new Welcome(1, LEAF),
@@ -171,7 +155,11 @@ class MessageCodecTest {
                 new Message.PauseNotice(true),
                 new Message.Progress(),
                 new Message.ObsoleteRequest(random.nextLong()),
-                new MissingRows(random.nextLong(), BitSet.valueOf(content), report),
+                new Message.ObsoleteAnswer(random.nextLong()),
+                new Message.TableStatus(Set.of(SIGNATURE.getId()), false),
+                new Message.TableStatus(Set.of(), true),
+                new Message.Demand(random.nextLong()),
+                new Message.StreamFrame(random.nextInt(256), payload),
                 new UnionDefinition(SIGNATURE),
                 new ScoreRequest(
                         random.nextLong(),
@@ -189,7 +177,6 @@ class MessageCodecTest {
                         "7",
                         SIGNATURE.getId(),
                         new float[] {random.nextFloat(), -0f},
-                        report,
                         random.nextInt(2),
                         random.nextInt(2),
                         random.nextInt(2)),

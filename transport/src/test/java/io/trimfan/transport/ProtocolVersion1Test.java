@@ -16,7 +16,6 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
@@ -82,10 +81,9 @@ class ProtocolVersion1Test {
                         "plain-request",
                         new Message.ScoreRequest(
                                 REQUEST_ID, SIGNATURE.getId(), ANY_VERSION, false, 1000, 120_000, 2, 8, payload)),
-                arguments("no-missing-rows", new Message.MissingRows(REQUEST_ID, new BitSet(), null)),
                 arguments(
                         "reply",
-                        new Message.ScoreReply(REQUEST_ID, "click", "v1", SIGNATURE.getId(), new float[] {1, 2}, null)),
+                        new Message.ScoreReply(REQUEST_ID, "click", "v1", SIGNATURE.getId(), new float[] {1, 2})),
                 arguments("signature-mismatch", new Message.SignatureMismatch(REQUEST_ID, SIGNATURE)),
                 arguments("rejection", new Message.Rejection(REQUEST_ID, Message.RejectionReason.EXPIRED)),
                 arguments("ping", new Message.Ping(1000)));

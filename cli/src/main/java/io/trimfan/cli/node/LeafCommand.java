@@ -34,24 +34,24 @@ public final class LeafCommand implements Callable<Integer> {
             names = "--row-cache-megabytes",
             paramLabel = "N",
             description =
-                    "The limit of the off-heap cache for row reuse, from 1 to 32768. Default: a quarter of the memory, up to 8192.")
+                    "The limit of the off-heap tables of resident rows. Default: the memory that the heap leaves.")
     private @Nullable Integer rowCacheMegabytes;
 
     @Option(
             names = "--row-reuse",
             paramLabel = "on|off|auto",
             description =
-                    "The roots' setting. The leaf starts faster if they do not reuse rows, and accepts reuse anyway. Default: auto, which expects none on a loopback address.")
+                    "With off, the leaf loads no resident rows. Default: auto, which loads them if the cluster has a publisher.")
     private RowReuse rowReuse = RowReuse.AUTO;
 
     @Override
     public Integer call() throws InterruptedException {
         NodeOptions node = nodeFlags.toOptions();
         boolean expectsRowReuse = rowReuse.isEnabled(node.isLoopback());
-        long rowCacheBytes = rowCacheMegabytes == null
-                ? LeafMemory.getDefaultRowCacheBytes(expectsRowReuse)
-                : (long) rowCacheMegabytes << 20;
-        LeafServer server = new LeafServer(new LeafOptions(node, partition, adminPort, rowCacheBytes, expectsRowReuse));
+        long rowCacheBytes =
+                rowCacheMegabytes == null ? LeafMemory.getDefaultRowCacheBytes() : (long) rowCacheMegabytes << 20;
+        LeafServer server = new LeafServer(
+                new LeafOptions(node, partition, adminPort, rowCacheBytes, rowReuse != RowReuse.OFF, expectsRowReuse));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();
         Thread.currentThread().join();

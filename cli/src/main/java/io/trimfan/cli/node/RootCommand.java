@@ -38,7 +38,7 @@ public final class RootCommand implements Callable<Integer> {
             names = "--row-reuse",
             paramLabel = "on|off|auto",
             description =
-                    "Send a leaf only the rows that it has not cached. Default: auto, for leaves on other machines.")
+                    "Name the rows that a publisher has sent to the leaves, instead of fetching and sending them. Default: auto, which is on unless the root listens on a loopback address.")
     private RowReuse rowReuse = RowReuse.AUTO;
 
     @Option(

@@ -64,6 +64,11 @@ public final class Row {
         return new Row(layouts, RowFormat.encode(revision, groups));
     }
 
+    /** Returns a row without values, from which {@link #viewSameShape} makes others. */
+    public static Row ofLayouts(List<GroupLayout> layouts) {
+        return new Row(0, layouts.toArray(GroupLayout[]::new), null, 0, 0);
+    }
+
     /** Whether {@code other} has the same group layouts, in the same order, and the same {@link #getRetainedIndexes}. */
     public boolean hasSameShape(Row other) {
         return Arrays.equals(layouts, other.layouts) && retainedIndexes.equals(other.retainedIndexes);

@@ -2,11 +2,9 @@ package io.trimfan.core.snapshot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -101,34 +99,6 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
             }
         }
         return new FetchedRows(ids, unifiedRows, unifiedFailures, unifiedDeletions);
-    }
-
-    /**
-     * Returns a copy with those rows of {@code loaded} at {@code indexes} that have values and the same revision. Every signature
-     * selects the same candidates as before, because a fan-out keeps the keys and indexes of its earlier frames.
-     */
-    public FetchedRows mergeValues(int[] indexes, FetchedRows loaded) {
-        @Nullable Row[] merged = rows.clone();
-        for (int position = 0; position < indexes.length; position++) {
-            Row earlier = rows[indexes[position]];
-            Row row = loaded.rows[position];
-            if (earlier != null && row != null && row.hasValues() && row.getRevision() == earlier.getRevision()) {
-                Row withStaleGroups = row.advanceRevision(row.getRevision(), earlier.getStaleGroups());
-                if (findReadableLayouts(withStaleGroups).equals(findReadableLayouts(earlier))) {
-                    merged[indexes[position]] = withStaleGroups;
-                }
-            }
-        }
-        return new FetchedRows(ids, merged, failedIndexes, deletedIndexes);
-    }
-
-    /** Returns the retained indexes of each layout that is not stale. */
-    private static Map<GroupLayout, BitSet> findReadableLayouts(Row row) {
-        return row.getLayouts().stream()
-                .filter(layout ->
-                        !row.getStaleGroups().contains(layout.getGroup().name()))
-                .collect(Collectors.toMap(
-                        layout -> layout, layout -> row.getRetainedIndexes().getOrDefault(layout, new BitSet(0))));
     }
 
     /** Returns a copy in which the fetch has failed for every occurrence of the IDs at {@code indexes}. */

@@ -25,7 +25,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ProjectorTest {
@@ -180,24 +179,6 @@ class ProjectorTest {
         FetchedRows two = FetchedRows.of(new long[2], new Row[] {row, row});
         assertThat(projectFeatures(createSnapshot(two), embedding).getPayloadSize())
                 .isEqualTo(2 * embedding.getValueSize());
-    }
-
-    @Test
-    void loadedValuesChangeNoProjection() {
-        Row stored = createRow(CTR, LIKES);
-        Row skippedLikes = stored.withoutValues().advanceRevision(2, Set.of("social"));
-        Row current = Row.of(2, stored.copyGroups());
-        Row afterExpiry = Row.of(2, createRow(CTR).copyGroups());
-        FetchedRows revisions = FetchedRows.of(new long[2], new Row[] {skippedLikes, current.withoutValues()});
-
-        FetchedRows merged =
-                revisions.mergeValues(new int[] {0, 1}, FetchedRows.of(new long[2], new Row[] {current, afterExpiry}));
-
-        assertThat(merged.findRowsWithoutValues().stream()).containsExactly(1);
-        assertThat(merged.rows()[0].toValues()).containsOnlyKeys("ctr");
-        assertThat(projectFeatures(createSnapshot(merged), LIKES).getUnscored())
-                .extracting(Unscored::index)
-                .containsExactly(0);
     }
 
     private Projection projectFeatures(FeatureSnapshot snapshot, Feature... features) {

@@ -38,7 +38,7 @@ final class FrameResponder extends ByteToMessageDecoder {
         if (frame != null) {
             frameLength = frame.getLength();
             ScoreRequest request = (ScoreRequest) MessageCodec.decode(frame);
-            Message reply = new ScoreReply(request.requestId(), "model", "1", request.signatureId(), scores, null);
+            Message reply = new ScoreReply(request.requestId(), "model", "1", request.signatureId(), scores);
             var _ = context.writeAndFlush(MessageCodec.encode(reply).joinBuffers(), context.voidPromise());
         }
     }

@@ -1,5 +1,6 @@
 package io.trimfan.resident.index;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
@@ -67,6 +68,7 @@ public final class OrdinalMap {
     }
 
     /** Maps the ID at {@code ordinal} to it, and returns the ordinal that it had before, or {@link #ABSENT}. */
+    @CanIgnoreReturnValue
     public int putOrdinal(int ordinal) {
         reserveEntries(size + 1);
         int[] table = buckets;

@@ -1,5 +1,7 @@
 package io.trimfan.root.admission;
 
+import io.trimfan.resident.index.ResidentIndex;
+
 /** Divides a root's memory among the stages of its calls. See journal/memory-limits.md. */
 public final class RootMemory {
     /** Request bodies, from their first byte until the response, since their decoded form is as large. */
@@ -26,7 +28,13 @@ public final class RootMemory {
                 Math.min(MAX_RESPONSE_BYTES, Runtime.getRuntime().maxMemory() / 4));
     }
 
-    /** Stored rows, their columns and their scores. The other half is for bodies, store reads and the collector. */
+    /** The index of resident rows may take a third of the heap beside the cache, which by default is 16 million rows. */
+    public static int computeMaxOrdinalCount(long cacheBytes) {
+        return Math.clamp(
+                (Runtime.getRuntime().maxMemory() - cacheBytes) / 3 / ResidentIndex.BYTES_PER_ORDINAL, 0, 1 << 29);
+    }
+
+    /** Stored rows, their columns and their scores. The other half is for the index, bodies, store reads and the collector. */
     public static MemoryBudget createRowBudget(long cacheBytes) {
         return new MemoryBudget((Runtime.getRuntime().maxMemory() - cacheBytes) / 2);
     }

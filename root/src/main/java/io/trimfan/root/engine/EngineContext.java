@@ -1,5 +1,6 @@
 package io.trimfan.root.engine;
 
+import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.metrics.RootMetrics;
@@ -10,6 +11,6 @@ record EngineContext(
         EngineSettings settings,
         ClusterView view,
         RowCache rowCache,
-        TransferPolicy transfers,
+        ResidentIndex index,
         AdmissionController admission,
         RootMetrics metrics) {}

@@ -10,10 +10,11 @@ import io.trimfan.node.Credentials;
  * The configuration of a {@link ScoringEngine}.
  *
  * @param trimming false sends every feature to every leaf, to measure what trimming saves
+ * @param usesIndex whether the index may be filled, so that it must know of the root's writes
  * @param seed determines request IDs and the random part of replica choice
  */
 public record EngineSettings(
-        String rootId, Credentials credentials, long cacheBytes, boolean trimming, RowReuse rowReuse, long seed) {
+        String rootId, Credentials credentials, long cacheBytes, boolean trimming, boolean usesIndex, long seed) {
     /** Returns the number that ends the root's ID, as in a StatefulSet's pod names, or else a hash of the ID. */
     int getRootOrdinal() {
         String digits = rootId.substring(

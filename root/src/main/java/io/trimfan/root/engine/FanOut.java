@@ -15,7 +15,6 @@ import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -34,8 +33,8 @@ final class FanOut implements PartitionCall.Listener {
     private static final int MAX_UNSCORED_COUNT_WITHOUT_USER = 4_096;
 
     interface Listener {
-        /** Asks for a new fan-out with a newer snapshot. If this returns true, there are no further calls. */
-        boolean tryRestart();
+        /** Asks for a new fan-out with a newer snapshot, if {@code needsValues} one of fetched rows. If this returns true, there are no further calls. */
+        boolean tryRestart(boolean needsValues);
 
         void onResult(ScoreResult result);
 
@@ -50,10 +49,6 @@ final class FanOut implements PartitionCall.Listener {
     private final CallContext callContext;
     private final List<PartitionCall> calls = new ArrayList<>();
 
-    /** The candidates whose values a leaf needed and the store did not supply, and the snapshots without some of them. */
-    private final BitSet excludedCandidates = new BitSet(0);
-
-    private final List<PayloadFactory> reducedPayloads = new ArrayList<>(0);
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
 
@@ -69,13 +64,12 @@ final class FanOut implements PartitionCall.Listener {
         this.worker = worker;
         this.input = input;
         this.listener = listener;
-        payloads = new PayloadFactory(worker, snapshot, context.transfers().createKeySource());
+        payloads = new PayloadFactory(worker, snapshot, input.resident());
         callContext = new CallContext(
                 context,
                 worker.scheduler(),
                 input,
                 payloads,
-                new ValueLoader(context.rowCache(), worker, input, payloads, this::runStep),
                 new FrameSender(context.metrics(), worker.scheduler(), input));
     }
 
@@ -150,27 +144,25 @@ final class FanOut implements PartitionCall.Listener {
         if (input.responseDueNanos() - getNanoTime() <= 0) {
             finish();
         }
-        boolean isCovered = input.groups().coversSignature(signature);
+        boolean isCovered = input.groups().coversSignature(signature)
+                && (input.hasFetchedValues() || input.resident().coversSignature(signature));
         if (!isCovered
                 || context.view().getRequiredGroups().extendedNanos()
                         != input.groups().extendedNanos()) {
-            requestRestart();
+            requestRestart(false);
         }
         return !finished && isCovered;
     }
 
     @Override
-    public void requestRestart() {
-        if (!finished && listener.tryRestart()) {
-            stop();
-        }
+    public void requestValues() {
+        requestRestart(true);
     }
 
-    @Override
-    public PayloadFactory excludeCandidates(PayloadFactory source, BitSet candidates) {
-        excludedCandidates.or(candidates);
-        reducedPayloads.add(source.withoutCandidates(excludedCandidates));
-        return reducedPayloads.getLast();
+    private void requestRestart(boolean needsValues) {
+        if (!finished && listener.tryRestart(needsValues)) {
+            stop();
+        }
     }
 
     @Override
@@ -261,31 +253,13 @@ final class FanOut implements PartitionCall.Listener {
                 missingPartitions,
                 payloads.getSnapshot(),
                 timeline);
-        listener.onResult(excludedCandidates.isEmpty() ? result : removeExcludedCandidates(result));
-    }
-
-    /** A response has one snapshot, so a candidate that one partition lacked is unscored in all that read its row. */
-    private ScoreResult removeExcludedCandidates(ScoreResult result) {
-        PayloadFactory reduced = payloads.withoutCandidates(excludedCandidates);
-        List<PartitionResult> results = result.results().stream()
-                .map(partition -> partition.withUnscored(reduced.listUnscored(partition.signature())))
-                .toList();
-        reduced.releasePayloads();
-        return new ScoreResult(
-                        result.requestId(),
-                        results,
-                        result.missingPartitions(),
-                        reduced.getSnapshot(),
-                        result.timeline())
-                .withFetchError(
-                        "the feature store did not return the values of a row that a leaf lacked before the fetch timeout");
+        listener.onResult(result);
     }
 
     private void stop() {
         finished = true;
         calls.forEach(PartitionCall::abandonAttempts);
         payloads.releasePayloads();
-        reducedPayloads.forEach(PayloadFactory::releasePayloads);
         callContext.frames().recordTotals(startNanos, payloads.getSnapshot());
         if (timer != null) {
             timer.cancel();

@@ -1,5 +1,6 @@
 package io.trimfan.root.engine;
 
+import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.fetch.RequiredGroups;
 import java.util.Set;
 
@@ -8,7 +9,8 @@ import java.util.Set;
  *
  * @param groups the groups that the snapshot's rows were checked for
  * @param replicaSeed the random part of the choice of replicas, which is the same for all partitions
- * @param avoidedLeafIds leaves in slow start, whose missing rows the fetch has left out
+ * @param resident the snapshot's candidates that the leaves hold
+ * @param hasFetchedValues whether a resident row lacks its values only if their fetch has failed
  * @param routedPartitions the partitions that got a frame of this request, also from an earlier fan-out
  */
 record FanOutInput(
@@ -18,7 +20,8 @@ record FanOutInput(
         long timeoutNanos,
         long responseDueNanos,
         long replicaSeed,
-        Set<String> avoidedLeafIds,
+        ResidentRows resident,
+        boolean hasFetchedValues,
         Set<String> routedPartitions) {
     /** The share of the timeout that must be left for a request to start again with a new snapshot. */
     static final int RESTART_DIVISOR = 4;

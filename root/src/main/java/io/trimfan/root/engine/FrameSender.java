@@ -34,19 +34,17 @@ final class FrameSender {
     }
 
     /**
-     * Sends {@code transfer} for the version {@code target}, whose selection began at {@code startNanos}. With {@code
+     * Sends {@code body} for the version {@code target}, whose building began at {@code startNanos}. With {@code
      * firstRouting}, the frame counts towards the leaf's required bytes. Unless it {@code expires}, the leaf scores it however late it is.
      */
     SentFrame sendFrame(
             LeafConnection connection,
             Announcement target,
-            Transfer transfer,
-            PayloadFactory payloads,
+            PayloadFactory.Body body,
             boolean firstRouting,
             boolean expires,
             long startNanos,
             AttemptListener listener) {
-        Transfer.Body body = transfer.buildBody(payloads);
         long sentNanos = scheduler.getNanoTime();
         buildNanos += sentNanos - startNanos;
         firstSendNanos = sentBytes == 0 ? sentNanos : firstSendNanos;
@@ -55,14 +53,14 @@ final class FrameSender {
                 input.requestId(),
                 body.signature().getId(),
                 target.versionId(),
-                body.sentRows() != null,
+                body.form() == FrameForm.RESIDENT,
                 sentNanos,
                 expires ? connection.computeTimeoutMicros(input.responseDueNanos() - sentNanos) : Integer.MAX_VALUE,
                 body.content().rowCount(),
                 frameRequiredBytes,
                 body.payload());
         int length = body.signature().equals(target.signature()) ? 0 : connection.defineUnion(body.signature());
-        length += connection.sendRequest(request, body.signature(), body.sentRows(), listener);
+        length += connection.sendRequest(request, body.signature(), listener);
         sentBytes += length;
         if (firstRouting && routedLeafIds.add(connection.getLeafId())) {
             routedHeaderBytes += length - body.payload().getSize();

@@ -8,7 +8,6 @@ import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.root.canary.CallOutcome;
 import io.trimfan.root.metrics.AttemptKind;
-import io.trimfan.root.metrics.LoadOutcome;
 import io.trimfan.root.replica.ByteBudget;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
@@ -19,7 +18,6 @@ import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +33,13 @@ final class PartitionCall implements Attempt.Listener {
         /** Whether a frame of {@code signature} may be built from the current snapshot. */
         boolean prepareSend(Signature signature);
 
-        /** Asks for a new fan-out with a newer snapshot. */
-        void requestRestart();
-
-        /** Returns a copy of {@code payloads} without {@code candidates}, which the response then lists as unscored. */
-        PayloadFactory excludeCandidates(PayloadFactory payloads, BitSet candidates);
+        /** Asks for a new fan-out, with a snapshot that has the values of every row. */
+        void requestValues();
 
         void onCallCompleted();
     }
 
-    private CallContext context;
+    private final CallContext context;
     private final PartitionTarget target;
     private final ReplicaSet replicas;
     private final Listener listener;
@@ -57,7 +52,6 @@ final class PartitionCall implements Attempt.Listener {
     private boolean hasFailedAttempt;
     private @Nullable Reason failureReason;
     private int resendCount;
-    private boolean mayHedge = true;
     private boolean done;
 
     PartitionCall(CallContext context, PartitionTarget target, ReplicaSet replicas, Listener listener) {
@@ -131,7 +125,7 @@ final class PartitionCall implements Attempt.Listener {
      */
     void hedgeIfLate(long nowNanos, long timeoutNanos, boolean allowsHedge, boolean isDelayShared) {
         Attempt latest = done ? null : findLatestPendingAttempt();
-        if (latest == null || !latest.isAwaitingAnswer()) {
+        if (latest == null) {
             return;
         }
         LeafConnection other = findConnection(nowNanos);
@@ -140,27 +134,21 @@ final class PartitionCall implements Attempt.Listener {
         }
         HedgePolicy policy = replicas.getHedgePolicy();
         long delayNanos = policy.getDelayNanos(other.getDetector().estimateLatencyNanos(nowNanos), timeoutNanos);
-        // A leaf in slow start may need a much larger frame than the one that is late.
-        boolean isOtherWarm = other.getSlowStart().getShare()
-                >= latest.getConnection().getSlowStart().getShare() / 2;
+
         FailureDetector detector = latest.getConnection().getDetector();
         if (detector.isSuspected(nowNanos, timeoutNanos)) {
             // A backlog on the root's link delays the other replica too.
             if (!isDelayShared || 2 * other.getBacklogNanos(nowNanos) <= detector.getSilenceNanos(nowNanos)) {
                 startAttempt(other, AttemptKind.FAILOVER);
             }
-        } else if (allowsHedge
-                && mayHedge
-                && !isDelayShared
-                && isOtherWarm
-                && nowNanos - latest.getLatestFrame().sentNanos() >= delayNanos) {
+        } else if (allowsHedge && !isDelayShared && nowNanos - latest.getFrame().sentNanos() >= delayNanos) {
             startAttempt(other, AttemptKind.HEDGE);
         }
     }
 
     void abandonAttempts() {
         done = true;
-        attempts.forEach(Attempt::abandonFrames);
+        attempts.forEach(Attempt::abandonFrame);
     }
 
     @Override
@@ -178,7 +166,7 @@ final class PartitionCall implements Attempt.Listener {
             onFailure(Reason.UNAVAILABLE);
             return;
         }
-        FrameSender.SentFrame frame = attempt.getLatestFrame();
+        FrameSender.SentFrame frame = attempt.getFrame();
         if (!frame.content().unscored().isEmpty() && !modelSignature.equals(attempt.getSignature())) {
             // Another version has scored an untrimmed frame, and may have the features of the candidates that it omits.
             onSignatureMismatch(attempt, modelSignature);
@@ -213,41 +201,27 @@ final class PartitionCall implements Attempt.Listener {
                 resendCount == MAX_RESEND_COUNT);
     }
 
-    // Any other pending attempt is late. It is still the better chance if the store has failed, unless its leaf is
-    // suspected.
+    /** Tries a replica that holds the rows, or else sends the values: to another replica, or to the same one. */
     @Override
-    public void onValuesUnavailable(Attempt attempt, LoadOutcome outcome, BitSet candidates) {
+    public void onRowsUnavailable(Attempt attempt) {
         if (target.isShadow()) {
-            // Without a restart this is routine, so the call counts as skipped.
-            firstVersion = null;
-            failIfIdle(Reason.DEADLINE_EXCEEDED);
+            skipShadow();
             return;
         }
-        if (outcome == LoadOutcome.CHANGED) {
-            listener.requestRestart();
-        }
-        if (done) {
+        if (attempt.getKind() == AttemptKind.HEDGE && findLatestPendingAttempt() != null) {
             return;
         }
-        if (findLatestPendingAttempt() != null && attempt.getKind() != AttemptKind.FAILOVER) {
-            if (attempt.getKind() == AttemptKind.HEDGE) {
-                // The replica stays eligible for a failover.
-                attempts.remove(attempt);
-                mayHedge = false;
-            }
-            return;
-        }
-        if (attempt.getConnection().getAnnouncement() == null) {
+        long nowNanos = context.getNanoTime();
+        LeafConnection other = findConnection(nowNanos);
+        if (other != null && !other.isEjected(nowNanos) && target.hasUserVersion(other)) {
+            startAttempt(other, AttemptKind.FAILOVER);
+        } else if (attempt.getForm() == FrameForm.RESIDENT
+                && attempt.getConnection().getAnnouncement() != null) {
+            // The connection now counts as lacking rows, so this frame is plain.
+            startAttempt(attempt.getConnection(), AttemptKind.RESEND, attempt.getTarget(), false);
+        } else {
             onFailure(Reason.UNAVAILABLE);
-            return;
         }
-        // A restart would wait for the same store again, so the call continues with the other candidates.
-        context = context.withPayloads(listener.excludeCandidates(context.payloads(), candidates));
-        startAttempt(
-                attempt.getConnection(),
-                attempt.getKind() == AttemptKind.FIRST ? AttemptKind.FIRST : AttemptKind.FAILOVER,
-                attempt.getTarget(),
-                false);
     }
 
     @Override
@@ -267,28 +241,35 @@ final class PartitionCall implements Attempt.Listener {
         if (done) {
             return;
         }
-        // Selecting a transfer reads rows, so the snapshot must cover the signature by then.
+        // Selecting a form reads rows, so the snapshot must cover the signature by then.
         if (!listener.prepareSend(version.signature())) {
             failIfIdle(Reason.DEADLINE_EXCEEDED);
             return;
         }
         long startNanos = context.getNanoTime();
+        FrameForm form = selectForm(connection, version.signature(), untrimmed, startNanos);
+        if (kind == AttemptKind.HEDGE
+                && form != FrameForm.RESIDENT
+                && requireNonNull(findLatestPendingAttempt()).getForm() == FrameForm.RESIDENT) {
+            // The hedge would be far larger than the frame that is late.
+            return;
+        }
+        if (!context.input().hasFetchedValues() && context.payloads().lacksValues(version.signature(), form)) {
+            handleLackOfValues();
+            return;
+        }
         ByteBudget.Account account = connection
                 .getByteBudget()
                 .openAccount(
                         kind == AttemptKind.FIRST
                                 && !context.input().routedPartitions().contains(target.partition()),
                         startNanos);
-        TransferPolicy policy = context.engine().transfers();
-        Transfer transfer = untrimmed
-                ? policy.selectUntrimmed(version.signature())
-                : policy.selectTransfer(
-                        target.partition(), connection, version.signature(), account, context.payloads(), startNanos);
-        if (kind == AttemptKind.HEDGE && !tryPayForHedge(transfer, account)) {
+
+        if (kind == AttemptKind.HEDGE && !tryPayForHedge(account)) {
             account.close();
             return;
         }
-        Attempt attempt = new Attempt(context, connection, version, kind, transfer, account, this);
+        Attempt attempt = new Attempt(context, connection, version, kind, form, account, this);
         if (attempts.isEmpty()) {
             firstVersion = version;
             firstAttemptNanos = startNanos;
@@ -302,20 +283,42 @@ final class PartitionCall implements Attempt.Listener {
                 replicas,
                 this::isEligible,
                 attempts.isEmpty(),
-                context.input().avoidedLeafIds(),
+                context.input().resident().getResidentCount() > 0,
                 context.input().replicaSeed(),
                 nowNanos);
     }
 
-    /** A reuse frame's bytes were reserved when it was selected. */
-    private boolean tryPayForHedge(Transfer transfer, ByteBudget.Account account) {
-        if (!(transfer instanceof ReuseTransfer)) {
-            int requiredBytes = requireNonNull(findLatestPendingAttempt()).estimatePlainSize();
-            if (!account.tryReserveFrames(requiredBytes, requiredBytes)) {
-                return false;
-            }
+    private FrameForm selectForm(LeafConnection connection, Signature signature, boolean untrimmed, long nowNanos) {
+        if (untrimmed || !context.engine().settings().trimming()) {
+            return FrameForm.UNTRIMMED;
         }
-        return replicas.getHedgePolicy().tryAcquireHedge();
+        return connection.hasResidentRows(signature, nowNanos)
+                        && context.payloads().allowsResidentForm(signature)
+                ? FrameForm.RESIDENT
+                : FrameForm.PLAIN;
+    }
+
+    /** The store keeps no old revisions, so the values require a new snapshot. */
+    private void handleLackOfValues() {
+        if (target.isShadow()) {
+            skipShadow();
+        } else {
+            listener.requestValues();
+            failIfIdle(Reason.UNAVAILABLE);
+        }
+    }
+
+    /** A shadow has no restart, and a lack of rows is no fault of its version. */
+    private void skipShadow() {
+        firstVersion = null;
+        failIfIdle(Reason.DEADLINE_EXCEEDED);
+    }
+
+    private boolean tryPayForHedge(ByteBudget.Account account) {
+        FrameSender.SentFrame frame = requireNonNull(findLatestPendingAttempt()).getFrame();
+        int requiredBytes = frame.content().requiredBytes();
+        return account.tryReserveFrames(requiredBytes, Math.min(frame.payloadSize(), requiredBytes))
+                && replicas.getHedgePolicy().tryAcquireHedge();
     }
 
     private boolean isEligible(LeafConnection connection) {

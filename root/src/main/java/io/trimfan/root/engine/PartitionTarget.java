@@ -13,7 +13,6 @@ import io.trimfan.transport.Message.Announcement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -65,22 +64,24 @@ record PartitionTarget(
      * Prefers a replica with the user's version, then one with a current version of the assigned model. Any other that {@code filter} admits comes last.
      *
      * @param isFirstAttempt whether an ejected replica keeps that preference. Later attempts must reach one that answers.
+     * @param prefersResident whether, among replicas of equal preference, those that hold the resident rows come first
      */
     @Nullable
     LeafConnection selectConnection(
             ReplicaSet replicas,
             Predicate<LeafConnection> filter,
             boolean isFirstAttempt,
-            Set<String> avoidedLeafIds,
+            boolean prefersResident,
             long seed,
             long nowNanos) {
         List<Predicate<LeafConnection>> preferences = getUserVersion() == null
                 ? List.of(this::isUpToDate, _ -> true)
                 : List.of(this::hasUserVersion, this::isUpToDate, _ -> true);
+        Predicate<LeafConnection> isPreferred = connection -> !prefersResident
+                || connection.hasResidentRows(selectVersion(connection).signature(), nowNanos);
         LeafConnection firstEjected = null;
         for (Predicate<LeafConnection> preference : preferences) {
-            LeafConnection connection =
-                    replicas.selectConnection(filter.and(preference), avoidedLeafIds, seed, nowNanos);
+            LeafConnection connection = replicas.selectConnection(filter.and(preference), isPreferred, seed, nowNanos);
             if (connection != null && (isFirstAttempt || !connection.isEjected(nowNanos))) {
                 return connection;
             }

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * What one signature needs of a snapshot, which a root must remember to interpret the reply.
  *
- * @param requiredBytes exact for a plain payload, and a lower bound for a reuse payload
+ * @param requiredBytes exact for a plain payload, and a lower bound for a resident payload
  * @param unscored the candidates that the payload leaves out, in ascending order
  */
 record PayloadContent(int rowCount, int requiredBytes, List<Unscored> unscored) {

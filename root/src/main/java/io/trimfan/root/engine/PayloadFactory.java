@@ -1,143 +1,154 @@
 package io.trimfan.root.engine;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
-import io.trimfan.core.snapshot.Unscored;
-import io.trimfan.reuse.root.CacheMirror;
-import io.trimfan.reuse.root.DeltaWriter;
-import io.trimfan.reuse.root.KeySource;
-import io.trimfan.reuse.root.ReusePayload;
-import io.trimfan.reuse.root.RowDelta;
-import io.trimfan.reuse.root.SentRows;
+import io.trimfan.resident.index.ResidentRows;
+import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.transport.Payload;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the payloads of one snapshot. It owns them: each is valid until the next call, and consecutive calls for one
- * signature's columns return the same payload.
+ * Builds the payloads of one snapshot. It owns them: each is valid until the next call, and consecutive calls for one signature
+ * and form return the same payload.
  */
 final class PayloadFactory {
+    /** A frame's body. {@code signature} is the one that the payload is laid out by. */
+    record Body(Payload payload, FrameForm form, Signature signature, PayloadContent content) {}
+
     private final Worker worker;
-    private final KeySource keySource;
+    private final FeatureSnapshot snapshot;
+    private final ResidentRows resident;
     private final Map<Signature, PayloadContent> columnContents = new HashMap<>();
-    private FeatureSnapshot snapshot;
-    private @Nullable Payload latestPayload;
 
-    /** The signature of {@code latestPayload}, if that holds columns. */
-    private @Nullable Signature latestSignature;
+    /** The snapshot without the rows that have no values, once a plain frame has needed it. */
+    private @Nullable FeatureSnapshot snapshotWithValues;
 
-    PayloadFactory(Worker worker, FeatureSnapshot snapshot, KeySource keySource) {
+    private @Nullable Body latestBody;
+
+    PayloadFactory(Worker worker, FeatureSnapshot snapshot, ResidentRows resident) {
         this.worker = worker;
-        this.keySource = keySource;
         this.snapshot = snapshot;
+        this.resident = resident;
     }
 
     FeatureSnapshot getSnapshot() {
         return snapshot;
     }
 
-    /** Returns a factory for a snapshot in which the fetch of {@code candidates} has failed. */
-    PayloadFactory withoutCandidates(BitSet candidates) {
-        return new PayloadFactory(worker, snapshot.withoutCandidates(candidates), keySource);
-    }
-
-    /** Continues with a snapshot of the same revisions, in which more rows have their values. */
-    void replaceSnapshot(FeatureSnapshot replacement) {
-        worker.projector().releaseSnapshot(snapshot);
-        snapshot = replacement;
-    }
-
-    /** Whether {@code signature} gets candidate features, and all of them from the store. */
-    boolean readsStoredCandidates(Signature signature) {
-        return projectSnapshot(signature).readsStoredCandidates();
-    }
-
-    List<Unscored> listUnscored(Signature signature) {
-        return projectSnapshot(signature).getUnscored();
-    }
-
     /** Whether any candidate has every feature of {@code signature}. */
     boolean hasRows(Signature signature) {
-        return projectSnapshot(signature).getRowCount() > 0;
+        return worker.projector().project(snapshot, signature).getRowCount() > 0;
     }
 
-    PayloadContent describeColumns(Signature signature) {
-        return columnContents.computeIfAbsent(signature, _ -> {
-            Projection projection = projectSnapshot(signature);
-            return new PayloadContent(
-                    projection.getRowCount(), projection.getRequiredBytes(), projection.getUnscored());
-        });
-    }
-
-    /** The content's size is a lower bound, because the snapshot may lack the values of the rows that are not inline. */
-    PayloadContent describeRows(Signature signature, ReusePayload rows, BitSet inlineRows) {
-        return new PayloadContent(
-                rows.getKeys().getRowCount(),
-                Payload.checkSize(rows.getMinRequiredBytes(inlineRows)),
-                projectSnapshot(signature).getUnscored());
-    }
-
-    /** Returns null if no row can be reused. The result is valid until the worker projects anything else. */
-    @Nullable
-    ReusePayload findReusePayload(Signature signature) {
-        return worker.reuseEncoder().preparePayload(projectSnapshot(signature), keySource);
-    }
-
-    Payload buildColumns(Signature signature) {
-        if (latestPayload == null || !signature.equals(latestSignature)) {
-            releaseLatestPayload();
-            Projection projection = projectSnapshot(signature);
-            latestPayload = worker.connector().createPayload(projection.getPayloadSize(), projection::writePayload);
-            latestSignature = signature;
+    /** Whether a resident payload is possible, and smaller than the plain one. */
+    boolean allowsResidentForm(Signature signature) {
+        if (resident.getResidentCount() == 0 || !resident.coversSignature(signature)) {
+            return false;
         }
-        return latestPayload;
+        Projection projection = worker.projector().project(snapshot, signature);
+        ResidentEncoder encoder = worker.residentEncoder();
+        return projection.readsStoredCandidates()
+                && encoder.savesBytes(
+                        signature, projection.getRowCount(), encoder.countResidentRows(projection, resident));
     }
 
-    Payload buildRows(ReusePayload rows, SentRows sentRows) {
-        releaseLatestPayload();
-        long size = rows.getSize(sentRows.inlineRows());
-        RowDelta delta = sentRows.delta();
-        long deltaSize = delta == null ? 0 : prepareDelta(rows, delta).getSize(delta);
-        latestPayload = Payload.create(Payload.checkSize(size + deltaSize), target -> {
-            rows.writePayload(sentRows.inlineRows(), sentRows.position(), target);
-            if (delta != null) {
-                prepareDelta(rows, delta).writeDelta(delta, target.asSlice(size));
-            }
-        });
-        return latestPayload;
+    /** Whether a frame that is not resident would read a row of which the snapshot has no values. */
+    boolean lacksValues(Signature signature, FrameForm form) {
+        return resident.getResidentCount() > 0
+                && (form == FrameForm.UNTRIMMED || (form == FrameForm.PLAIN && signature.readsScope(Scope.CANDIDATE)))
+                && hasRows(signature)
+                && !snapshot.candidates().findRowsWithoutValues().isEmpty();
     }
 
-    @Nullable
-    RowDelta findDelta(CacheMirror mirror, ReusePayload rows, BitSet unknownRows) {
-        return mirror.findDelta(
-                rows.getKeys(), unknownRows, base -> worker.reuseEncoder().findBaseKeys(rows, base, keySource));
-    }
-
-    DeltaWriter prepareDelta(ReusePayload rows, RowDelta delta) {
-        return worker.reuseEncoder().prepareDelta(rows, delta.addedFeatures());
+    /** A frame that {@link #lacksValues} lists those candidates as unscored. {@code union} has every feature. */
+    Body buildBody(Signature signature, FrameForm form, Signature union) {
+        if (form == FrameForm.RESIDENT) {
+            return buildResidentBody(signature);
+        }
+        FeatureSnapshot source = lacksValues(signature, form) ? getSnapshotWithValues() : snapshot;
+        PayloadContent content = describeColumns(source, signature);
+        // The union is left out if a feature that the model does not read would cost a candidate its score.
+        // It is also left out if it has stale groups, which a leaf that has just changed its version might read.
+        Signature payloadSignature = form == FrameForm.UNTRIMMED
+                        && content.rowCount() > 0
+                        && union.containsAll(signature)
+                        && !source.hasStaleGroups()
+                        && describeColumns(source, union).rowCount() == content.rowCount()
+                ? union
+                : signature;
+        Body body = findLatestBody(payloadSignature, FrameForm.PLAIN);
+        if (body == null) {
+            Projection projection = worker.projector().project(source, payloadSignature);
+            body = new Body(
+                    worker.connector().createPayload(projection.getPayloadSize(), projection::writePayload),
+                    FrameForm.PLAIN,
+                    payloadSignature,
+                    content);
+            latestBody = body;
+        }
+        return new Body(body.payload, FrameForm.PLAIN, payloadSignature, content);
     }
 
     /** Frees everything, once the fan-out has sent its last frame. */
     void releasePayloads() {
         releaseLatestPayload();
-        worker.reuseEncoder().releaseSnapshot();
+        worker.residentEncoder().releaseSnapshot();
         worker.projector().releaseSnapshot(snapshot);
-    }
-
-    void releaseLatestPayload() {
-        if (latestPayload != null) {
-            latestPayload.release();
-            latestPayload = null;
-            latestSignature = null;
+        if (snapshotWithValues != null) {
+            worker.projector().releaseSnapshot(snapshotWithValues);
         }
     }
 
-    private Projection projectSnapshot(Signature signature) {
-        return worker.projector().project(snapshot, signature);
+    void releaseLatestPayload() {
+        if (latestBody != null) {
+            latestBody.payload.release();
+            latestBody = null;
+        }
+    }
+
+    private Body buildResidentBody(Signature signature) {
+        Body body = findLatestBody(signature, FrameForm.RESIDENT);
+        if (body == null) {
+            Projection projection = worker.projector().project(snapshot, signature);
+            ResidentEncoder.PreparedPayload prepared = worker.residentEncoder().preparePayload(projection, resident);
+            PayloadContent content = new PayloadContent(
+                    projection.getRowCount(), Payload.checkSize(prepared.minRequiredBytes()), projection.getUnscored());
+            body = new Body(
+                    Payload.create(Payload.checkSize(prepared.size()), prepared.writer()),
+                    FrameForm.RESIDENT,
+                    signature,
+                    content);
+            latestBody = body;
+        }
+        return body;
+    }
+
+    /** Returns the latest body if it matches, and otherwise releases it. */
+    private @Nullable Body findLatestBody(Signature signature, FrameForm form) {
+        if (latestBody != null && (latestBody.form != form || !latestBody.signature.equals(signature))) {
+            releaseLatestPayload();
+        }
+        return latestBody;
+    }
+
+    private PayloadContent describeColumns(FeatureSnapshot source, Signature signature) {
+        return columnContents.computeIfAbsent(signature, _ -> {
+            Projection projection = worker.projector().project(source, signature);
+            return new PayloadContent(
+                    projection.getRowCount(), projection.getRequiredBytes(), projection.getUnscored());
+        });
+    }
+
+    private FeatureSnapshot getSnapshotWithValues() {
+        if (snapshotWithValues == null) {
+            BitSet candidates = snapshot.candidates().findRowsWithoutValues();
+            snapshotWithValues = snapshot.withoutCandidates(candidates);
+        }
+        return snapshotWithValues;
     }
 }

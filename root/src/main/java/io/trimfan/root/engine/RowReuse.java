@@ -1,20 +1,18 @@
 package io.trimfan.root.engine;
 
 /**
- * Whether a root sends a leaf only the candidate rows that the leaf has not cached. Whatever the setting, frames are plain while
- * reuse saves no bytes. See journal/row-reuse.md.
+ * Whether a node uses resident rows: candidate rows that a publisher has sent to the leaves, and that a frame only names. Without a
+ * publisher, frames are plain whatever the setting. See journal/resident-rows.md.
  */
 public enum RowReuse {
     ON,
-
-    /** Saves the leaves' cache memory. It suits traffic in which candidates do not recur. */
+    /** Saves the leaves' memory, and a root's index. */
     OFF,
-
-    /** On for leaves on other machines. On the root's own machine, plain frames cost less CPU time. */
+    /** On for a node that other machines can reach. A cluster on one machine runs no publisher by default. */
     AUTO;
 
-    /** {@code local} is whether root and leaf are on one machine. */
-    public boolean isEnabled(boolean local) {
-        return this == ON || (this == AUTO && !local);
+    /** {@code loopback} is whether the node listens on a loopback address. */
+    public boolean isEnabled(boolean loopback) {
+        return this == ON || (this == AUTO && !loopback);
     }
 }

@@ -10,7 +10,8 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.Projector;
-import io.trimfan.reuse.root.ReuseEncoder;
+import io.trimfan.resident.index.ResidentIndex;
+import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.admission.LinkBacklog;
 import io.trimfan.root.admission.RequestPermit;
@@ -31,7 +32,6 @@ import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.transport.Message.DesiredState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,8 +48,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A root without its client API. Time, threads, the network and the store are all supplied by the caller. */
 public final class ScoringEngine implements ScoringService {
-    /** The share of the cache's memory that records each row's key, and which leaves hold it. */
-    private static final int MIRROR_DIVISOR = 4;
 
     private final EngineContext context;
     private final BooleanSupplier registryConnected;
@@ -66,21 +64,23 @@ public final class ScoringEngine implements ScoringService {
         LongSupplier clock = runtimes.getFirst().scheduler()::getNanoTime;
         ClusterView view = new ClusterView(clock);
         catalogRelay = new CatalogRelay(view, registryConnected, clock.getAsLong());
-        long mirrorBytes = settings.rowReuse() == RowReuse.OFF ? 0 : settings.cacheBytes() / MIRROR_DIVISOR;
         context = new EngineContext(
                 settings,
                 view,
                 new RowCache(
                         new OmissionResolver(store, view::getUnionSignature),
-                        settings.cacheBytes() - mirrorBytes,
+                        settings.cacheBytes(),
                         runtimes.getLast().scheduler(),
                         meterRegistry),
-                new TransferPolicy(settings, view, mirrorBytes, clock.getAsLong()),
+                new ResidentIndex(RootMemory.computeMaxOrdinalCount(settings.cacheBytes()), clock.getAsLong()),
                 new AdmissionController(clock, RootMemory.createRowBudget(settings.cacheBytes())),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
         meterRegistry.gauge(
                 "trimfan.root.link.backlog.bytes", context.admission().getLinkBacklog(), LinkBacklog::getBacklogBytes);
+        meterRegistry.gauge("trimfan.root.index.rows", context.index(), ResidentIndex::getRowCount);
+        meterRegistry.gauge(
+                "trimfan.root.index.age.seconds", context.index(), index -> index.getAgeNanos(clock.getAsLong()) / 1e9);
         SplittableRandom seeds = new SplittableRandom(settings.seed());
         for (WorkerRuntime runtime : runtimes) {
             RandomGenerator random = seeds.split();
@@ -103,7 +103,7 @@ public final class ScoringEngine implements ScoringService {
                     runtime.connector(),
                     connections,
                     new Projector(),
-                    new ReuseEncoder(),
+                    new ResidentEncoder(),
                     random,
                     new FanOutBatcher(runtime.scheduler(), runtime.connector(), random, FanOutBatcher.INTERVAL_NANOS),
                     new StepQueue(runtime.scheduler()),
@@ -121,21 +121,9 @@ public final class ScoringEngine implements ScoringService {
         return context.rowCache();
     }
 
-    /** Learns what the connected leaves have cached. After {@code timeout}, the answers to requests bring the rest. */
-    public CompletableFuture<Void> readLeafJournals(Duration timeout) {
-        List<CompletableFuture<?>> reads = new ArrayList<>();
-        for (String partition : context.view().getTopology().partitions()) {
-            Worker worker = workers.get(reads.size() % workers.size());
-            long deadlineNanos = worker.scheduler().getNanoTime() + timeout.toNanos();
-            JournalReader reader = new JournalReader(context.transfers(), worker.scheduler(), partition, deadlineNanos);
-            reads.add(CompletableFuture.completedFuture(reader)
-                    .thenComposeAsync(
-                            _ -> reader.readJournals(worker.connections()
-                                    .getReplicaSet(partition)
-                                    .listServingConnections()),
-                            worker.scheduler()));
-        }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    /** Frames are plain until an {@link io.trimfan.root.fetch.IndexUpdater} fills this. */
+    public ResidentIndex getIndex() {
+        return context.index();
     }
 
     public void updateClusterState(ClusterState state) {
@@ -186,6 +174,10 @@ public final class ScoringEngine implements ScoringService {
     @Override
     public void invalidateRows(Scope scope, long[] entityIds) {
         context.rowCache().invalidateRows(scope, entityIds);
+        if (scope == Scope.CANDIDATE && context.settings().usesIndex()) {
+            context.index()
+                    .recordWrites(entityIds, workers.getFirst().scheduler().getNanoTime());
+        }
     }
 
     @Override

@@ -3,16 +3,18 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Lists;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
+import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
@@ -40,7 +42,6 @@ final class ScoringRequest implements FanOut.Listener {
     private final long timeoutNanos;
     private final long responseDueNanos;
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
-    private final Set<String> avoidedLeafIds = new HashSet<>();
     private final Set<String> routedPartitions = new HashSet<>();
     private WorkerAssignment assignment;
     private List<PartitionTarget> targets = List.of();
@@ -50,6 +51,7 @@ final class ScoringRequest implements FanOut.Listener {
     private long fetchNanos;
     private @Nullable String fetchError;
     private int restartCount;
+    private boolean hasRestartedForValues;
 
     ScoringRequest(EngineContext context, List<Worker> workers, ScoreQuery query, RequestPermit permit) {
         this.context = context;
@@ -96,7 +98,6 @@ final class ScoringRequest implements FanOut.Listener {
                 context.view().getTopology());
         replicaSeed = getWorker().batcher().drawReplicaSeed();
         fetchNanos = getNanoTime();
-        selectAvoidedLeaves();
         if (permit.needsSample()) {
             fetchSample();
         } else {
@@ -123,49 +124,64 @@ final class ScoringRequest implements FanOut.Listener {
                         }));
     }
 
-    /** One draw applies to all partitions, so that few requests fetch the values that any cold leaf lacks. */
-    private void selectAvoidedLeaves() {
-        double minShare = getWorker().connections().drawMinShare();
+    /** Whether the values of resident rows must be fetched too, for the caller or for a plain frame. */
+    private boolean needsValues(ResidentRows resident, long nowNanos) {
+        if (resident.getResidentCount() == 0) {
+            return true;
+        }
+        boolean needsValues =
+                hasRestartedForValues || query.keepsValues() || query.features().hasScope(Scope.CANDIDATE);
         for (PartitionTarget target : targets) {
-            // The user's version may be on no other replica.
-            if (target.getUserVersion() == null) {
-                avoidedLeafIds.addAll(getWorker()
-                        .connections()
-                        .getReplicaSet(target.partition())
-                        .findColdLeafIds(minShare, fetchNanos));
+            ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
+            // The fan-out selects with the same seed, so it differs only if a leaf's load or health changes during the
+            // fetch.
+            LeafConnection connection = target.selectConnection(
+                    replicas,
+                    target::acceptsConnection,
+                    /* isFirstAttempt= */ true,
+                    /* prefersResident= */ true,
+                    replicaSeed,
+                    nowNanos);
+            Signature signature =
+                    connection == null ? null : target.selectVersion(connection).signature();
+            if (connection == null || signature == null || !signature.readsScope(Scope.CANDIDATE)) {
+                continue;
+            }
+            if (getWorker()
+                    .residentEncoder()
+                    .savesBytes(signature, query.candidateIds().length, resident.getResidentCount())) {
+                replicas.recordDemand(resident.getResidentCount());
+                needsValues |= !connection.hasResidentRows(signature, nowNanos);
+            } else {
+                needsValues = true;
             }
         }
-    }
-
-    /** The fan-out selects again with the same seed, so it differs only if the load or health of a leaf changes during the fetch. */
-    private TransferPolicy.Route selectRoute(PartitionTarget target, long nowNanos) {
-        ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
-        return new TransferPolicy.Route(
-                target,
-                target.selectConnection(
-                        replicas, _ -> true, /* isFirstAttempt= */ true, avoidedLeafIds, replicaSeed, nowNanos),
-                replicas.listServingConnections());
+        return needsValues;
     }
 
     private void fetchSnapshot() {
         long startNanos = getNanoTime();
         RequiredGroups groups = context.view().getRequiredGroups();
         if (responseDueNanos - startNanos <= 0) {
-            startFanOut(FetchedRows.ofFailure(query.userId()), FetchedRows.ofFailure(query.candidateIds()), groups);
+            startFanOut(
+                    FetchedRows.ofFailure(query.userId()),
+                    FetchedRows.ofFailure(query.candidateIds()),
+                    groups,
+                    ResidentRows.NONE,
+                    true);
             return;
         }
-        ValueDemand demand = query.keepsValues()
-                ? ValueDemand.EVERY_GROUP
-                : restartCount > 0
-                        ? ValueDemand.ALWAYS
-                        : context.transfers()
-                                .predictDemand(
-                                        Lists.transform(targets, target -> selectRoute(target, startNanos)),
-                                        avoidedLeafIds,
-                                        query,
-                                        startNanos);
-        RowCache.RequestLookup lookup =
-                context.rowCache().lookUpRequest(query.userId(), query.candidateIds(), groups, demand, startNanos);
+        ResidentRows indexed =
+                context.index().lookUpRows(query.candidateIds(), context.view().getAnnouncedSignatures(), startNanos);
+        boolean fetchesValues = needsValues(indexed, startNanos);
+        context.metrics().recordIndexHits(fetchesValues ? 0 : indexed.getResidentCount());
+        RowCache.RequestLookup lookup = context.rowCache()
+                .lookUpRequest(
+                        query.userId(),
+                        fetchesValues ? query.candidateIds() : indexed.listOtherIds(),
+                        groups,
+                        query.keepsValues() ? ValueDemand.EVERY_GROUP : ValueDemand.ALWAYS,
+                        startNanos);
         RowLookup user = lookup.user();
         RowLookup candidates = lookup.candidates();
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
@@ -188,10 +204,14 @@ final class ScoringRequest implements FanOut.Listener {
                             context.metrics().recordStage(Stage.FETCH, elapsedNanos);
                             permit.recordWorkerWait(elapsedNanos - maxWaitNanos);
                             FetchedRows userRows = user.collectRows();
-                            FetchedRows candidateRows = candidates.collectRows();
+                            FetchedRows fetched = candidates.collectRows();
+                            FetchedRows candidateRows = !fetchesValues
+                                    ? indexed.addOtherRows(fetched)
+                                    : query.keepsValues() ? fetched : indexed.replaceFailedRows(fetched);
+                            ResidentRows resident = fetchesValues ? indexed.retainRevisions(candidateRows) : indexed;
                             if (!userRows.failedIndexes().isEmpty()) {
                                 fetchError = user.describeFailure();
-                            } else if (!candidateRows.failedIndexes().isEmpty()) {
+                            } else if (!fetched.failedIndexes().isEmpty()) {
                                 fetchError = candidates.describeFailure();
                             }
                             permit.reserveRows(userRows, candidateRows);
@@ -199,7 +219,8 @@ final class ScoringRequest implements FanOut.Listener {
                                 permit.acquireLink(permit.hasLargeRows(
                                         query, context.view().getCatalog()));
                             }
-                            runOnMatchingWorker(() -> startFanOut(userRows, candidateRows, groups));
+                            runOnMatchingWorker(
+                                    () -> startFanOut(userRows, candidateRows, groups, resident, fetchesValues));
                         }));
     }
 
@@ -220,7 +241,12 @@ final class ScoringRequest implements FanOut.Listener {
         getWorker().scheduler().execute(() -> steps.addContinuation(responseDueNanos, () -> runStep(step)));
     }
 
-    private void startFanOut(FetchedRows user, FetchedRows candidates, RequiredGroups groups) {
+    private void startFanOut(
+            FetchedRows user,
+            FetchedRows candidates,
+            RequiredGroups groups,
+            ResidentRows resident,
+            boolean hasFetchedValues) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
         getWorker().batcher().addMember(() -> {
@@ -231,19 +257,24 @@ final class ScoringRequest implements FanOut.Listener {
                     timeoutNanos,
                     responseDueNanos,
                     replicaSeed,
-                    avoidedLeafIds,
+                    resident,
+                    hasFetchedValues,
                     routedPartitions);
             return new FanOut(context, getWorker(), input, snapshot, this).planSends(targets);
         });
     }
 
     @Override
-    public boolean tryRestart() {
+    public boolean tryRestart(boolean needsValues) {
         if (restartCount == MAX_RESTART_COUNT
                 || responseDueNanos - getNanoTime() < timeoutNanos / FanOutInput.RESTART_DIVISOR) {
             return false;
         }
         restartCount++;
+        if (needsValues) {
+            hasRestartedForValues = true;
+            context.metrics().recordValueRestart();
+        }
         submitContinuation(this::fetchSnapshot);
         return true;
     }

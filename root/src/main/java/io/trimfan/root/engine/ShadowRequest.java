@@ -44,7 +44,8 @@ final class ShadowRequest implements FanOut.Listener {
                 answered.timeoutNanos(),
                 nowNanos + answered.timeoutNanos(),
                 answered.replicaSeed(),
-                answered.avoidedLeafIds(),
+                answered.resident(),
+                answered.hasFetchedValues(),
                 new HashSet<>());
         new FanOut(context, worker, input, result.snapshot(), this)
                 .planSends(targets)
@@ -52,7 +53,7 @@ final class ShadowRequest implements FanOut.Listener {
     }
 
     @Override
-    public boolean tryRestart() {
+    public boolean tryRestart(boolean needsValues) {
         return false;
     }
 

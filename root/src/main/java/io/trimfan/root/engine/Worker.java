@@ -1,7 +1,7 @@
 package io.trimfan.root.engine;
 
 import io.trimfan.core.snapshot.Projector;
-import io.trimfan.reuse.root.ReuseEncoder;
+import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.root.replica.ConnectionPool;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
@@ -20,7 +20,7 @@ record Worker(
         Connector connector,
         ConnectionPool connections,
         Projector projector,
-        ReuseEncoder reuseEncoder,
+        ResidentEncoder residentEncoder,
         RandomGenerator random,
         FanOutBatcher batcher,
         StepQueue steps,

@@ -35,7 +35,6 @@ public final class RootMetrics {
     private final Map<Stage, Timer> stageTimers;
     private final Map<MissingPartition.Reason, Counter> missingPartitions;
     private final Map<RejectionReason, Counter> rejections;
-    private final Map<LoadOutcome, Counter> valueLoads;
     private final Counter signatureMismatches;
     private final Counter requests;
     private final Counter completeResponses;
@@ -43,7 +42,9 @@ public final class RootMetrics {
     private final Counter refusedRequests;
     private final Counter unionBytes;
     private final Counter replies;
-    private final Counter repairedReplies;
+    private final Counter residentReplies;
+    private final Counter residentRows;
+    private final Counter valueRestarts;
     private final Counter ejections;
     private final Counter replacements;
     private final Counter protocolErrors;
@@ -62,9 +63,7 @@ public final class RootMetrics {
         missingPartitions = createCounters(
                 registry, "trimfan.root.missing.partitions", Tags.empty(), MissingPartition.Reason.class);
         rejections = createCounters(registry, "trimfan.root.rejections", Tags.empty(), RejectionReason.class);
-        valueLoads = Maps.toMap(
-                EnumSet.allOf(LoadOutcome.class),
-                outcome -> registry.counter("trimfan.root.value.loads", "outcome", outcome.name()));
+
         signatureMismatches = registry.counter("trimfan.root.rejections", "reason", "SIGNATURE_MISMATCH");
         requests = registry.counter("trimfan.root.responses");
         completeResponses = registry.counter("trimfan.root.complete.responses");
@@ -72,7 +71,9 @@ public final class RootMetrics {
         refusedRequests = registry.counter("trimfan.root.refused.requests");
         unionBytes = registry.counter("trimfan.root.union.bytes");
         replies = registry.counter("trimfan.root.replies");
-        repairedReplies = registry.counter("trimfan.root.repaired.replies");
+        residentReplies = registry.counter("trimfan.root.resident.replies");
+        residentRows = registry.counter("trimfan.root.index.hits");
+        valueRestarts = registry.counter("trimfan.root.value.restarts");
         ejections = registry.counter("trimfan.root.ejections");
         replacements = registry.counter("trimfan.root.replica.replacements");
         protocolErrors = registry.counter("trimfan.root.protocol.errors");
@@ -113,17 +114,22 @@ public final class RootMetrics {
         unionBytes.increment((double) unionByteCount);
     }
 
-    /** {@code repaired} is whether the leaf lacked rows, so that the reply took a second exchange. */
-    public void recordReply(boolean repaired) {
+    /** {@code resident} is whether the frame named rows in the leaf's tables. */
+    public void recordReply(boolean resident) {
         replies.increment();
-        if (repaired) {
-            repairedReplies.increment();
+        if (resident) {
+            residentReplies.increment();
         }
     }
 
-    /** Counts a frame that had to wait for a second fetch. */
-    public void recordValueLoad(LoadOutcome outcome) {
-        requireNonNull(valueLoads.get(outcome)).increment();
+    /** Counts candidates that a request takes from the index, and so does not look up in the cache. */
+    public void recordIndexHits(int rowCount) {
+        residentRows.increment(rowCount);
+    }
+
+    /** Counts a request that starts again because a leaf needs the values of resident rows. */
+    public void recordValueRestart() {
+        valueRestarts.increment();
     }
 
     public void recordRefusal() {

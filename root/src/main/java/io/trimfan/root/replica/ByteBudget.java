@@ -5,9 +5,9 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 /** Keeps the bytes that one root sends to one leaf within 1.1 times those that its model requires. Thread-safe. */
 public final class ByteBudget {
     /*
-     * A request is credited a little more than its plain frame costs, and a plain frame needs no repair. Every other frame is sent only
-     * after the most that its attempt can still cost has been reserved from the balance. So each root keeps the bound by itself,
-     * whatever other roots make the leaf evict. The reservation must also fit the savings of the last 30 s alone, so that a busy period
+     * A request is credited a little more than its plain frame costs, and a resident frame is no larger. A hedge is sent only
+     * after its size has been reserved from the balance. So each root keeps the bound by itself, and the leaf spends on its stream
+     * only what all roots have left. The reservation must also fit the savings of the last 30 s alone, so that a busy period
      * or an earlier version pays for no frames to a leaf that now requires few bytes.
      */
 
@@ -15,9 +15,6 @@ public final class ByteBudget {
     private static final double ALLOWED_RATIO = 1.03;
 
     static final int FRAME_HEADER_BYTES = 63;
-
-    /** Without these, a root that has just started would send 36 plain frames before it could reserve one repair. */
-    private static final int INITIAL_FRAME_COUNT = 2;
 
     /** Steady state begins this long after a leaf's version has changed. */
     private static final int WINDOW_SECONDS = 30;
@@ -43,36 +40,15 @@ public final class ByteBudget {
     @GuardedBy("this")
     private double reservedBytes;
 
-    @GuardedBy("this")
-    private boolean initialized;
-
-    /** Of the latest first routing. */
-    @GuardedBy("this")
-    private long latestSentBytes;
-
     ByteBudget(int eventLoopCount, TrafficClock clock) {
         this.clock = clock;
         maxBalanceFrameCount = 2 * eventLoopCount + 2;
-    }
-
-    /** Adds the credit with which a root starts. Later calls have no effect. */
-    public synchronized void addInitialCredit(int requiredBytes) {
-        if (!initialized) {
-            initialized = true;
-            balanceBytes += (double) INITIAL_FRAME_COUNT * requiredBytes;
-            addToWindow((long) INITIAL_FRAME_COUNT * requiredBytes);
-        }
     }
 
     /** Opens the account of one attempt. Only a request's {@code firstRouting} to a partition is credited. */
     public Account openAccount(boolean firstRouting, long nowNanos) {
         clock.recordCall(nowNanos);
         return new Account(firstRouting);
-    }
-
-    /** Whether the savings would pay for sending the latest request's frames a second time. */
-    public synchronized boolean canRepeatFrames() {
-        return getAvailableBytes() >= latestSentBytes;
     }
 
     @GuardedBy("this")
@@ -155,9 +131,6 @@ public final class ByteBudget {
                 balanceBytes += Math.min(netBytes, Math.max(0, limitBytes - balanceBytes));
                 addToWindow((long) Math.floor(netBytes));
                 reservedBytes -= reservationBytes;
-                if (firstRouting && sentBytes > 0) {
-                    latestSentBytes = sentBytes;
-                }
             }
         }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.util.concurrent.AtomicDouble;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
@@ -39,7 +38,6 @@ public final class ClusterView {
     private final RunningCanaries canaries = new RunningCanaries();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
-    private final Map<String, AtomicDouble> frameSizeRatios = new ConcurrentHashMap<>();
     private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
     private final TrafficClock trafficClock;
     private final PermittedVersions permittedVersions;
@@ -58,6 +56,7 @@ public final class ClusterView {
     private volatile Topology topology = Topology.EMPTY;
     private volatile Signature unionSignature = Catalog.EMPTY.getUnionSignature();
     private volatile RequiredGroups requiredGroups;
+    private volatile List<Signature> announcedSignatures = List.of();
 
     public ClusterView(LongSupplier clock) {
         this.clock = clock;
@@ -82,7 +81,6 @@ public final class ClusterView {
         setRelayedCatalog(null);
         Set<String> leafIds = state.leaves().stream().map(LeafEndpoint::leafId).collect(Collectors.toSet());
         byteBudgets.keySet().retainAll(leafIds);
-        frameSizeRatios.keySet().retainAll(leafIds);
         records.mergeState(new DesiredState(state.topology(), null));
         for (Deployment deployment : state.deployments().values()) {
             records.mergeState(new DesiredState(state.topology(), deployment, state.getDigests(deployment.model())));
@@ -121,6 +119,7 @@ public final class ClusterView {
                     .flatMap(each -> each.getFeatures().stream())
                     .toList();
             requiredGroups = requiredGroups.replaceFeatures(features, clock.getAsLong());
+            announcedSignatures = List.copyOf(signatures.elementSet());
         }
     }
 
@@ -159,10 +158,6 @@ public final class ClusterView {
         return hedgePolicies.computeIfAbsent(partition, _ -> new HedgePolicy());
     }
 
-    SlowStart createSlowStart(String leafId) {
-        return new SlowStart(frameSizeRatios.computeIfAbsent(leafId, _ -> new AtomicDouble(1)));
-    }
-
     SlowReplicas getSlowReplicas(String partition) {
         return slowReplicas.computeIfAbsent(partition, _ -> new SlowReplicas());
     }
@@ -199,6 +194,11 @@ public final class ClusterView {
     /** Returns every feature of the catalog and of the announced signatures. */
     public Signature getUnionSignature() {
         return unionSignature;
+    }
+
+    /** Returns the signatures that the leaves score with: the same instance until they change. */
+    public List<Signature> getAnnouncedSignatures() {
+        return announcedSignatures;
     }
 
     public RequiredGroups getRequiredGroups() {

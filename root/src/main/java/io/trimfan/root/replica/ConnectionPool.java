@@ -3,7 +3,6 @@ package io.trimfan.root.replica;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.core.deployment.LeafEndpoint;
-import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** All leaf connections of one worker. Only the worker's thread accesses it, except where noted. */
 public final class ConnectionPool {
     private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-    /** Leaves a third of the root's mirrors for rollouts and replacements. */
+    /** Bounds a worker's connections, unless there are so many partitions that the smallest subsets have more. */
     private static final int TARGET_LEAF_COUNT = 128;
 
     private final WorkerContext context;
@@ -29,7 +27,6 @@ public final class ConnectionPool {
     private volatile int stalledPartitionCount;
     private @Nullable CatalogRelay catalogRelay;
     private boolean registryRead;
-    private double minShare;
 
     /** Roots with consecutive values of {@code rootOrdinal} load the replicas evenly. */
     public ConnectionPool(WorkerContext context, int rootOrdinal) {
@@ -50,12 +47,6 @@ public final class ConnectionPool {
 
     public ReplicaSet getReplicaSet(String partition) {
         return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, rootOrdinal));
-    }
-
-    /** Returns the {@linkplain SlowStart share} below which the next request avoids a leaf. Low values never come in a burst. */
-    public double drawMinShare() {
-        minShare = (minShare + GOLDEN_RATIO) % 1;
-        return minShare;
     }
 
     /** Whether every leaf that was registered at the start has answered or failed. Thread-safe. */
@@ -101,22 +92,6 @@ public final class ConnectionPool {
         }
     }
 
-    /** Returns the mean over the warm leaves. */
-    private long estimateLinkLatencyNanos(long nowNanos) {
-        long sumNanos = 0;
-        int count = 0;
-        for (Replica replica : replicas) {
-            LeafConnection connection = replica.getConnection();
-            if (connection != null
-                    && connection.getHealth(nowNanos) == Health.SERVING
-                    && connection.getSlowStart().getShare() == 1) {
-                sumNanos += connection.estimateUnqueuedLatencyNanos(nowNanos);
-                count++;
-            }
-        }
-        return sumNanos / Math.max(1, count);
-    }
-
     private void runMaintenance() {
         context.scheduler().schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
         maintainConnections();
@@ -133,10 +108,7 @@ public final class ConnectionPool {
             allReplicas.addAll(replicaSet.getReplicas());
         }
         replicas = allReplicas;
-        SlowStart.updateShares(
-                replicaSets.values().stream().map(ReplicaSet::listSlowStarts).toList(), nowNanos);
-        long linkLatencyNanos = estimateLinkLatencyNanos(nowNanos);
-        replicaSets.values().forEach(replicaSet -> replicaSet.setLinkLatencyNanos(linkLatencyNanos));
+
         stalledPartitionCount = (int) replicaSets.values().stream()
                 .filter(replicaSet -> replicaSet.isStalled(nowNanos))
                 .count();

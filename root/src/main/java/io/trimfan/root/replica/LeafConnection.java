@@ -8,10 +8,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.node.Role;
-import io.trimfan.reuse.CacheReport;
-import io.trimfan.reuse.root.SentRows;
 import io.trimfan.root.admission.QueueMonitor;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.RootStatus.Health;
@@ -31,8 +30,6 @@ import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
 import java.io.IOException;
-import java.util.BitSet;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +45,11 @@ public final class LeafConnection implements LinkListener {
     static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
     static final long SLOW_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+    /** How long a leaf that lacked rows gets no resident frames. It usually lags only briefly. */
+    static final long ROW_RETRY_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final long DEMAND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
     private final WorkerContext context;
     private final LeafIdentity identity;
     private final ByteBudget byteBudget;
@@ -57,7 +59,6 @@ public final class LeafConnection implements LinkListener {
     private final PendingRequests pendingRequests = new PendingRequests();
     private final FailureDetector detector;
     private final UnansweredBytes unansweredBytes;
-    private final SlowStart slowStart;
     private @Nullable Link link;
     private @Nullable Announcement announcement;
     private @Nullable Announcement standbyVersion;
@@ -67,6 +68,10 @@ public final class LeafConnection implements LinkListener {
     private @Nullable Signature definedUnion;
     private @Nullable Signature latestSignature;
     private @Nullable Consumer<Message.CatalogReply> catalogListener;
+    private Message.TableStatus tableStatus = Message.TableStatus.NONE;
+    private long rowRetryNanos;
+    private double demandedRowCount;
+    private long demandNanos;
     private boolean established;
     private boolean pingPending;
     private boolean suspected;
@@ -78,12 +83,13 @@ public final class LeafConnection implements LinkListener {
         this.identity = identity;
         this.closeListener = closeListener;
         byteBudget = context.view().getByteBudget(identity.leafId(), context.workerCount());
-        slowStart = context.view().createSlowStart(identity.leafId());
         handshake = new Handshake(identity);
         queue = context.admission().getPartitionQueue(identity.partition());
         unansweredBytes = new UnansweredBytes(context.admission().getLinkBacklog());
         long nowNanos = context.scheduler().getNanoTime();
         detector = new FailureDetector(nowNanos);
+        rowRetryNanos = nowNanos;
+        demandNanos = nowNanos;
         // The first announcement answers the handshake.
         detector.recordRequest(nowNanos);
     }
@@ -131,9 +137,8 @@ public final class LeafConnection implements LinkListener {
         return requireNonNull(link).send(new UnionDefinition(union));
     }
 
-    /** Returns the number of bytes sent. {@code sentRows} describes a reuse payload, and is null for a plain one. */
-    public int sendRequest(
-            ScoreRequest request, Signature payloadSignature, @Nullable SentRows sentRows, AttemptListener listener) {
+    /** Returns the number of bytes sent. */
+    public int sendRequest(ScoreRequest request, Signature payloadSignature, AttemptListener listener) {
         int frameLength = requireNonNull(link).send(request);
         detector.recordRequest(request.sentNanos());
         // The latency of a frame without rows is not comparable with that of the others.
@@ -141,7 +146,7 @@ public final class LeafConnection implements LinkListener {
             unansweredBytes.recordSilence(detector.getSilenceNanos(request.sentNanos()), request.sentNanos());
             unansweredBytes.recordSend(frameLength, request.sentNanos());
         }
-        pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature, sentRows), listener);
+        pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature), listener);
         return frameLength;
     }
 
@@ -176,20 +181,15 @@ public final class LeafConnection implements LinkListener {
         return byteBudget;
     }
 
-    public boolean acceptsReusePayloads() {
-        return handshake.getProtocolVersion() >= Message.ROW_REUSE_PROTOCOL_VERSION;
+    /** Whether the leaf needs no values of resident rows to score {@code signature}. */
+    public boolean hasResidentRows(Signature signature, long nowNanos) {
+        return !signature.readsScope(Scope.CANDIDATE)
+                || (tableStatus.signatureIds().contains(signature.getId()) && nowNanos - rowRetryNanos >= 0);
     }
 
-    public boolean acceptsEmptyFrames() {
-        return handshake.getProtocolVersion() >= Message.EMPTY_FRAME_PROTOCOL_VERSION;
-    }
-
-    public boolean measuresRequiredBytes() {
-        return handshake.getProtocolVersion() >= Message.REQUIRED_BYTES_PROTOCOL_VERSION;
-    }
-
-    public boolean acceptsDeltas() {
-        return handshake.getProtocolVersion() >= Message.DELTA_PROTOCOL_VERSION;
+    /** Counts resident rows that the leaf would have been asked for, if it has paused its stream. */
+    void recordDemand(double rowCount) {
+        demandedRowCount += tableStatus.paused() ? rowCount : 0;
     }
 
     /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
@@ -204,20 +204,6 @@ public final class LeafConnection implements LinkListener {
     /** Whether the leaf is unlikely to answer soon, so that it gets frames only if no other replica can. */
     public boolean isEjected(long nowNanos) {
         return pausing || detector.isSuspected(nowNanos);
-    }
-
-    public SlowStart getSlowStart() {
-        return slowStart;
-    }
-
-    /** Whether the leaf is serving, and a cold row cache would cost network bandwidth. */
-    boolean needsSlowStart() {
-        return announcement != null && acceptsReusePayloads() && !isLocal();
-    }
-
-    /** Estimates the latency without the wait in the leaf's queue. */
-    long estimateUnqueuedLatencyNanos(long nowNanos) {
-        return Math.round(detector.estimateLatencyNanos(nowNanos) * (1 - unansweredBytes.getQueuedFraction()));
     }
 
     Health getHealth(long nowNanos) {
@@ -251,6 +237,11 @@ public final class LeafConnection implements LinkListener {
             context.metrics().recordEjection();
         }
         unansweredBytes.recordSilence(detector.getSilenceNanos(nowNanos), nowNanos);
+        if (demandedRowCount >= 1 && nowNanos - demandNanos >= DEMAND_INTERVAL_NANOS) {
+            requireNonNull(link).send(new Message.Demand((long) demandedRowCount));
+            demandedRowCount = 0;
+            demandNanos = nowNanos;
+        }
         long intervalNanos = slow ? SLOW_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
         if (detector.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
             close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
@@ -319,6 +310,7 @@ public final class LeafConnection implements LinkListener {
                 catalogListener = null;
                 listener.accept(reply);
             }
+            case Message.TableStatus status -> tableStatus = status;
             case Withdrawal _ -> replaceAnnouncement(null);
             case Message.Standby standby -> replaceStandby(standby.version());
             case DesiredState state -> {
@@ -352,12 +344,9 @@ public final class LeafConnection implements LinkListener {
 
     private void replaceAnnouncement(@Nullable Announcement replacement) {
         latestSignature = getSignature(replacement);
-        boolean hasNewSignature = !Objects.equals(latestSignature, getSignature(announcement));
         context.view().replaceSignature(getSignature(announcement), latestSignature);
         announcement = replacement;
-        if (hasNewSignature && needsSlowStart()) {
-            slowStart.restart(context.scheduler().getNanoTime());
-        }
+
         if (!established) {
             established = true;
             detector.recordUntimedAnswer(context.scheduler().getNanoTime());
@@ -404,7 +393,9 @@ public final class LeafConnection implements LinkListener {
         }
         switch (answer) {
             case ScoreReply reply -> handleReply(reply, request, nowNanos);
-            case Message.MissingRows missing -> handleMissingRows(missing, request);
+            case Message.ObsoleteAnswer _ ->
+                throw new ProtocolException(
+                        "the leaf lacks rows that requestId=%x did not refer to", request.requestId);
             case SignatureMismatch mismatch -> {
                 context.metrics().recordSignatureMismatch();
                 latestSignature = mismatch.requiredSignature();
@@ -427,9 +418,6 @@ public final class LeafConnection implements LinkListener {
 
         queue.recordLatency(nowNanos - request.sentNanos);
         pendingRequests.completeOldest(request.requestId, listener -> listener.onReply(reply, expected));
-        if (request.sentRows != null && reply.cacheReport() != null) {
-            request.sentRows.applyAnswer(reply.cacheReport(), new BitSet(0));
-        }
     }
 
     /** An untrimmed payload is scored by one of the versions that the leaf last named. Returns {@code union} if none fits. */
@@ -441,20 +429,13 @@ public final class LeafConnection implements LinkListener {
                 .orElse(union);
     }
 
-    private void handleMissingRows(Message.MissingRows missing, PendingRequests.Entry request) {
-        CacheReport report = missing.cacheReport();
-        if (request.sentRows == null || report == null || missing.rows().length() > request.rowCount) {
-            throw new ProtocolException("the leaf lacks rows that requestId=%x did not refer to", request.requestId);
-        }
-        request.sentRows.applyAnswer(report, missing.rows());
-        pendingRequests.completeOldest(
-                request.requestId, listener -> listener.onMissingRows(missing.rows(), report.storedAllRows()));
-    }
-
     private void handleRejection(Rejection rejection, PendingRequests.Entry request, long nowNanos) {
         context.metrics().recordRejection(rejection.reason());
         boolean expired = rejection.reason() == RejectionReason.EXPIRED;
-        if (expired && nowNanos - request.expiryNanos < 0) {
+        if (rejection.reason() == RejectionReason.ROWS_UNAVAILABLE) {
+            rowRetryNanos = nowNanos + ROW_RETRY_NANOS;
+            pendingRequests.completeOldest(request.requestId, AttemptListener::onRowsUnavailable);
+        } else if (expired && nowNanos - request.expiryNanos < 0) {
             // A clock has stepped, as when a machine is suspended. The leaf measures the offset anew on each
             // connection.
             close(new IOException("the leaf rejected a request as expired before its timeout"));

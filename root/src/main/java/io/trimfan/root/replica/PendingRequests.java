@@ -3,7 +3,6 @@ package io.trimfan.root.replica;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.reuse.root.SentRows;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.transport.Message.ScoreRequest;
 import io.trimfan.transport.ProtocolException;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequests {
     private static final int MAX_COUNT = 1024;
 
-    /** One frame. Its listener is null once the request has ended without it; its latency and cache report still matter. */
+    /** One frame. Its listener is null once the request has ended without it; its latency still matters. */
     static final class Entry {
         final long requestId;
         final int rowCount;
@@ -24,19 +23,17 @@ final class PendingRequests {
         final long sentNanos;
         final long expiryNanos;
         final Signature signature;
-        final @Nullable SentRows sentRows;
 
         @Nullable
         AttemptListener listener;
 
-        Entry(ScoreRequest request, int frameLength, Signature signature, @Nullable SentRows sentRows) {
+        Entry(ScoreRequest request, int frameLength, Signature signature) {
             requestId = request.requestId();
             rowCount = request.rowCount();
             this.frameLength = frameLength;
             sentNanos = request.sentNanos();
             expiryNanos = sentNanos + MICROSECONDS.toNanos(request.timeoutMicros());
             this.signature = signature;
-            this.sentRows = sentRows;
         }
     }
 

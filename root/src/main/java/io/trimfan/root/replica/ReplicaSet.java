@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas of one partition as a worker sees them. All workers of a root connect to the same subset: the first few usable
- * replicas in a ring that each root enters at its own offset, with the slow ones last. That bounds a root's connections and
- * mirrors at any replica count, and loads the replicas evenly. See journal/replica-subsets.md.
+ * replicas in a ring that each root enters at its own offset, with the slow ones last. That bounds a root's connections
+ * at any replica count, and loads the replicas evenly. See journal/replica-subsets.md.
  */
 public final class ReplicaSet {
     /** With one replica failed, there are still two to choose from. */
@@ -31,9 +31,6 @@ public final class ReplicaSet {
     /** Latencies below this count as equal, so that a canary's share of traffic is its share of the leaves. */
     private static final long LATENCY_FLOOR_NANOS = MILLISECONDS.toNanos(10);
 
-    /** A leaf in slow start still gets the calls that would queue at the others. */
-    private static final int SLOW_START_COST_FACTOR = 8;
-
     private final WorkerContext context;
     private final HedgePolicy hedgePolicy;
     private final SlowReplicas slowReplicas;
@@ -43,7 +40,6 @@ public final class ReplicaSet {
     private final List<Replica> replicas = new ArrayList<>();
     private Set<LeafEndpoint> registeredEndpoints = Set.of();
     private int subsetSize = MIN_SUBSET_SIZE;
-    private long linkLatencyNanos;
 
     ReplicaSet(WorkerContext context, String partition, int rootOrdinal) {
         this.partition = partition;
@@ -57,13 +53,14 @@ public final class ReplicaSet {
     /**
      * Returns the connection that is likely to answer soonest, or null if none can take a request. Estimates within a
      * factor of two of each other are chosen at random, so that roots with the same stale estimates do not all select one replica.
-     * One {@code seed} selects the same combination of leaves in all partitions each time. Those then lack the same rows,
-     * which the root fetches and trims once.
+     * One {@code seed} selects the same combination of leaves in all partitions each time.
+     *
+     * @param isPreferred selects the replicas that come first, unless they are ejected
      */
     public @Nullable LeafConnection selectConnection(
-            Predicate<LeafConnection> filter, Set<String> avoidedLeafIds, long seed, long nowNanos) {
+            Predicate<LeafConnection> filter, Predicate<LeafConnection> isPreferred, long seed, long nowNanos) {
         LeafConnection best = null;
-        boolean bestSuspected = true;
+        int bestRank = Integer.MAX_VALUE;
         double bestCost = Double.POSITIVE_INFINITY;
         for (int index = 0; index < replicas.size(); index++) {
             LeafConnection connection = replicas.get(index).getConnection();
@@ -73,46 +70,25 @@ public final class ReplicaSet {
                     || !filter.test(connection)) {
                 continue;
             }
-            double cost = computeCost(connection, avoidedLeafIds.contains(connection.getLeafId()), nowNanos)
-                    * getCostFactor(seed, index);
-            boolean suspected = connection.isEjected(nowNanos);
-            if (suspected == bestSuspected ? cost < bestCost : bestSuspected) {
+            double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
+            int rank = (connection.isEjected(nowNanos) ? 2 : 0) + (isPreferred.test(connection) ? 0 : 1);
+            if (rank == bestRank ? cost < bestCost : rank < bestRank) {
                 best = connection;
                 bestCost = cost;
-                bestSuspected = suspected;
+                bestRank = rank;
             }
         }
         return best;
     }
 
-    /** Returns the connections whose leaves have announced a model. */
-    public List<LeafConnection> listServingConnections() {
-        List<LeafConnection> connections = new ArrayList<>(subsetSize);
-        for (Replica replica : replicas) {
-            LeafConnection connection = replica.getConnection();
-            if (connection != null && connection.getAnnouncement() != null) {
-                connections.add(connection);
+    /** Divides a request's resident rows among the replicas, so that one with a paused stream learns when to resume it. */
+    public void recordDemand(int rowCount) {
+        for (int index = 0; index < replicas.size(); index++) {
+            LeafConnection connection = replicas.get(index).getConnection();
+            if (connection != null) {
+                connection.recordDemand((double) rowCount / Math.min(replicas.size(), subsetSize));
             }
         }
-        return connections;
-    }
-
-    /** Returns the leaves whose {@linkplain SlowStart share} is below {@code minShare}, or none if no other leaf is serving. */
-    public List<String> findColdLeafIds(double minShare, long nowNanos) {
-        List<String> coldLeafIds = new ArrayList<>();
-        boolean hasWarmLeaf = false;
-        for (Replica replica : replicas) {
-            LeafConnection connection = replica.getConnection();
-            if (connection == null || connection.getAnnouncement() == null) {
-                continue;
-            }
-            if (connection.getSlowStart().getShare() < minShare) {
-                coldLeafIds.add(connection.getLeafId());
-            } else {
-                hasWarmLeaf |= !connection.isEjected(nowNanos);
-            }
-        }
-        return hasWarmLeaf ? coldLeafIds : List.of();
     }
 
     public HedgePolicy getHedgePolicy() {
@@ -131,21 +107,6 @@ public final class ReplicaSet {
     boolean isStalled(long nowNanos) {
         return findMinLatencyNanos(nowNanos) > LATENCY_FLOOR_NANOS
                 && replicas.stream().anyMatch(replica -> replica.getHealth() == Health.EJECTED);
-    }
-
-    void setLinkLatencyNanos(long latencyNanos) {
-        linkLatencyNanos = latencyNanos;
-    }
-
-    List<SlowStart> listSlowStarts() {
-        List<SlowStart> slowStarts = new ArrayList<>();
-        for (Replica replica : replicas) {
-            LeafConnection connection = replica.getConnection();
-            if (connection != null && connection.needsSlowStart()) {
-                slowStarts.add(connection.getSlowStart());
-            }
-        }
-        return slowStarts;
     }
 
     List<Replica> getReplicas() {
@@ -201,7 +162,7 @@ public final class ReplicaSet {
         return sorted;
     }
 
-    /** Each replacement needs a spare replica and a mirror, so at most one subset's worth is excluded at a time. */
+    /** Each replacement needs a spare replica, so at most one subset's worth is excluded at a time. */
     private void replaceReplica(Replica replica, long nowNanos) {
         int maxCount = Math.min(subsetSize, replicas.size() - subsetSize);
         if (slowReplicas.tryExcludeLeaf(replica.getEndpoint().leafId(), maxCount, nowNanos)) {
@@ -210,14 +171,9 @@ public final class ReplicaSet {
     }
 
     /** The latency is squared, so that a quick replica with a few pending requests still beats an idle slow one. */
-    private double computeCost(LeafConnection connection, boolean isCold, long nowNanos) {
-        // A cold leaf gets few calls, so its latency does not show a backlog on the link that it would add to.
-        double latencyNanos =
-                (double) Math.max(estimateLatencyNanos(connection, nowNanos), isCold ? linkLatencyNanos : 0);
-        return (isCold ? SLOW_START_COST_FACTOR : 1)
-                * (connection.getPendingCount() + 1.0)
-                * latencyNanos
-                * latencyNanos;
+    private static double computeCost(LeafConnection connection, long nowNanos) {
+        double latencyNanos = (double) estimateLatencyNanos(connection, nowNanos);
+        return (connection.getPendingCount() + 1.0) * latencyNanos * latencyNanos;
     }
 
     private static long estimateLatencyNanos(LeafConnection connection, long nowNanos) {

@@ -14,7 +14,6 @@ import io.trimfan.node.Metrics;
 import io.trimfan.node.WarmUpRunner;
 import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
-import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.fetch.RowSource;
@@ -72,15 +71,10 @@ public final class RootWarmUp {
 
     /** Also reads from {@code realStore}, to compile its client, and discards the rows. It sends no query to {@code realService}. */
     public static void warmUp(
-            EngineSettings settings,
-            boolean expectsRowReuse,
-            ScoringService realService,
-            FeatureStore realStore,
-            SenderPool senders) {
+            EngineSettings settings, ScoringService realService, FeatureStore realStore, SenderPool senders) {
         CompletableFuture<Void> classLoading = CompletableFuture.runAsync(
                 () -> ApiWarmUp.loadServerClasses(realService, realStore),
                 Thread.ofPlatform().name("class-loading")::start);
-        RowReuse rowReuse = expectsRowReuse ? RowReuse.ON : RowReuse.OFF;
         WarmUpData data = new WarmUpData();
         try (WarmUpRunner runner = WarmUpRunner.start("the request path", MAX_CPU_TIME, TIMEOUT);
                 EventLoops eventLoops = new EventLoops(NAME, 2)) {
@@ -92,11 +86,15 @@ public final class RootWarmUp {
                     .toList();
             RowSource store = createRowSource(RowSource.of(realStore), data);
             ScoringEngine engine = new ScoringEngine(
-                    new EngineSettings(NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), rowReuse, 0),
+                    new EngineSettings(
+                            NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), settings.usesIndex(), 0),
                     runtimes,
                     store,
                     () -> true,
                     Metrics.createRegistry());
+            if (settings.usesIndex()) {
+                data.fillIndex(engine.getIndex());
+            }
             engine.updateClusterState(startLeaves(eventLoops, data));
             while (!engine.isReady()) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));

@@ -10,12 +10,17 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.InlineFeatures;
+import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.RowShape;
+import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +29,7 @@ final class WarmUpData {
     private static final int ROW_COUNT = 256;
     private static final int ENTITY_COUNT = 20_000;
     private static final int ABSENT_ID_INTERVAL = 500;
+    private static final int INLINE_ID_INTERVAL = 100;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RandomValues values = new RandomValues(1, 0.9);
@@ -43,6 +49,25 @@ final class WarmUpData {
             rows[index] = ids[index] % ABSENT_ID_INTERVAL == 0 ? null : source.get((int) (ids[index] % ROW_COUNT));
         }
         return rows;
+    }
+
+    /** Makes nearly all candidates resident, so that frames also have inline rows. */
+    void fillIndex(ResidentIndex index) {
+        long[] ids = LongStream.range(0, ENTITY_COUNT)
+                .filter(id -> id % INLINE_ID_INTERVAL != 0)
+                .toArray();
+        RowShape[] shapes = new RowShape[ids.length];
+        Arrays.fill(shapes, new RowShape(candidateRows.getFirst().getLayouts()));
+        var _ = index.reserveOrdinals(ids.length);
+        index.applyBlock(new IndexBlock(
+                IntStream.range(0, ids.length).toArray(),
+                ids,
+                Arrays.stream(ids).map(id -> id % ROW_COUNT + 1).toArray(),
+                shapes,
+                new int[ids.length],
+                Arrays.stream(ids).map(_ -> IndexBlock.NEVER).toArray()));
+        // The synthetic rows never change, so the proof may outlast the warm-up.
+        index.applyProofs(new long[] {System.nanoTime() + Duration.ofHours(1).toNanos()});
     }
 
     Signature generateSignature() {
@@ -75,7 +100,7 @@ final class WarmUpData {
                 List.of(),
                 // A quarter of the requests are ranked.
                 candidateCount % 4 == 0 ? List.of(RootWarmUp.NAME) : List.of(),
-                false);
+                candidateCount % 8 == 1);
     }
 
     private List<Row> generateRows(Scope scope) {

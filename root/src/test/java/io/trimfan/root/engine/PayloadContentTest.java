@@ -17,7 +17,7 @@ class PayloadContentTest {
         Unscored fourth = new Unscored(3, UnscoredReason.FETCH_FAILED, "ctr");
         Signature signature = Signature.of(List.of());
         ScoreReply reply =
-                new ScoreReply(1, "click", "7", signature.getId(), new float[] {1, Float.NEGATIVE_INFINITY, 2}, null);
+                new ScoreReply(1, "click", "7", signature.getId(), new float[] {1, Float.NEGATIVE_INFINITY, 2});
 
         PartitionResult result =
                 new PayloadContent(3, 0, List.of(first, fourth)).createResult("p0", "p0-0", reply, signature);

@@ -26,8 +26,8 @@ import io.trimfan.core.snapshot.Projection;
 import io.trimfan.core.snapshot.Projector;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.value.FeatureValue;
-import io.trimfan.reuse.root.ReuseEncoder;
-import io.trimfan.reuse.root.ReusePayload;
+import io.trimfan.resident.index.ResidentIndex;
+import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.root.scoring.InputWriter;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
@@ -197,7 +197,7 @@ class OmissionResolverTest {
                     .extracting(Unscored::index)
                     .isEqualTo(Lists.transform(expected.getUnscored(), Unscored::index));
             assertThat(writePayload(actual)).isEqualTo(writePayload(expected));
-            assertThat(writeReusePayload(actual)).isEqualTo(writeReusePayload(expected));
+            assertThat(writeResidentPayload(actual)).isEqualTo(writeResidentPayload(expected));
         }
     }
 
@@ -224,12 +224,14 @@ class OmissionResolverTest {
         return payload;
     }
 
-    private static byte[] writeReusePayload(Projection projection) {
-        ReusePayload rows = new ReuseEncoder().preparePayload(projection);
-        BitSet inlineRows = new BitSet();
-        inlineRows.set(0, projection.getRowCount());
-        byte[] payload = new byte[(int) rows.getSize(inlineRows)];
-        rows.writePayload(inlineRows, 0, MemorySegment.ofArray(payload));
+    /** Every row is inline, since the index is empty. */
+    private static byte[] writeResidentPayload(Projection projection) {
+        ResidentIndex index = new ResidentIndex(0, 0);
+        index.applyProofs(new long[1]);
+        ResidentEncoder.PreparedPayload prepared =
+                new ResidentEncoder().preparePayload(projection, index.lookUpRows(IDS, List.of(), 0));
+        byte[] payload = new byte[(int) prepared.size()];
+        prepared.writer().accept(MemorySegment.ofArray(payload));
         return payload;
     }
 

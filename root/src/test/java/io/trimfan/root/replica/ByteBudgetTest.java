@@ -24,8 +24,11 @@ class ByteBudgetTest {
     @Test
     void reservedCreditIsUnavailableUntilTheAccountCloses() {
         assertThat(reserveAllHedges()).isZero();
-        budget.addInitialCredit(REQUIRED_BYTES);
-        budget.addInitialCredit(REQUIRED_BYTES);
+        for (int index = 0; index < 2; index++) {
+            ByteBudget.Account saving = budget.openAccount(true, 0);
+            saving.recordFrame(3 * REQUIRED_BYTES / 100, REQUIRED_BYTES);
+            saving.close();
+        }
         ByteBudget.Account account = budget.openAccount(false, 0);
         assertThat(account.tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES, HEDGE_BYTES))
                 .isTrue();

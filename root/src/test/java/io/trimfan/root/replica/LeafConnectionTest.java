@@ -5,16 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
-import io.trimfan.reuse.CacheReport;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
 import io.trimfan.root.admission.LinkBacklog;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.ProtocolException;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,15 +32,21 @@ class LeafConnectionTest {
     private final LeafConnection connection =
             new LeafConnection(worker.context, new LeafIdentity("", "p0", ADDRESS), _ -> {});
 
-    @ParameterizedTest
-    @CsvSource({"1, false", "2, true"})
-    void rowReuseRequiresProtocolVersion2(int protocolVersion, boolean expected) {
-        sendRequest(protocolVersion);
-        ScoreReply reply = createReply(REQUEST_ID, SIGNATURE.getId(), 1);
-        connection.onMessage(reply, 0);
+    @Test
+    void leafHoldsRowsFromItsTableStatusUntilARejectionAndAgainAfterTheRetryDelay() {
+        Signature candidateSignature = Signature.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
+        sendRequest(Message.RESIDENT_PROTOCOL_VERSION);
+        assertThat(connection.hasResidentRows(candidateSignature, 0)).isFalse();
+        connection.onMessage(new Message.TableStatus(Set.of(candidateSignature.getId()), false), 0);
+        assertThat(connection.hasResidentRows(candidateSignature, 0)).isTrue();
 
-        assertThat(connection.acceptsReusePayloads()).isEqualTo(expected);
-        assertThat(listener.outcomes).containsExactly(reply);
+        connection.onMessage(new Message.Rejection(REQUEST_ID, Message.RejectionReason.ROWS_UNAVAILABLE), 0);
+
+        assertThat(listener.outcomes).containsExactly(Message.RejectionReason.ROWS_UNAVAILABLE);
+        assertThat(connection.hasResidentRows(candidateSignature, LeafConnection.ROW_RETRY_NANOS - 1))
+                .isFalse();
+        assertThat(connection.hasResidentRows(candidateSignature, LeafConnection.ROW_RETRY_NANOS))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -56,7 +65,7 @@ class LeafConnectionTest {
                 createReply(REQUEST_ID + 1, SIGNATURE.getId(), 1),
                 createReply(REQUEST_ID, new SignatureId(1, 2), 1),
                 createReply(REQUEST_ID, SIGNATURE.getId(), 2),
-                new Message.MissingRows(REQUEST_ID, new BitSet(), new CacheReport(0, new long[0], 0, true)));
+                new Message.ObsoleteAnswer(REQUEST_ID));
     }
 
     @ParameterizedTest
@@ -109,10 +118,10 @@ class LeafConnectionTest {
     private void sendRequest(int protocolVersion) {
         worker.connections.put(ADDRESS, connection);
         worker.acceptConnection(ADDRESS, protocolVersion);
-        var _ = connection.sendRequest(WorkerFixture.createRequest(REQUEST_ID), SIGNATURE, null, listener);
+        var _ = connection.sendRequest(WorkerFixture.createRequest(REQUEST_ID), SIGNATURE, listener);
     }
 
     private static ScoreReply createReply(long requestId, SignatureId signatureId, int scoreCount) {
-        return new ScoreReply(requestId, "click", "v1", signatureId, new float[scoreCount], null);
+        return new ScoreReply(requestId, "click", "v1", signatureId, new float[scoreCount]);
     }
 }

@@ -71,7 +71,7 @@ class PendingRequestsTest {
 
     private void addEntry(long requestId, AttemptListener listener) {
         requests.addEntry(
-                new PendingRequests.Entry(WorkerFixture.createRequest(requestId), 100, WorkerFixture.SIGNATURE, null),
+                new PendingRequests.Entry(WorkerFixture.createRequest(requestId), 100, WorkerFixture.SIGNATURE),
                 listener);
     }
 }

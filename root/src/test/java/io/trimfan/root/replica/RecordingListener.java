@@ -2,9 +2,9 @@ package io.trimfan.root.replica;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.root.scoring.MissingPartition.Reason;
+import io.trimfan.transport.Message.RejectionReason;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** Records the first argument of each call. */
@@ -17,8 +17,8 @@ final class RecordingListener implements AttemptListener {
     }
 
     @Override
-    public void onMissingRows(BitSet rows, boolean storedAllRows) {
-        outcomes.add(rows);
+    public void onRowsUnavailable() {
+        outcomes.add(RejectionReason.ROWS_UNAVAILABLE);
     }
 
     @Override

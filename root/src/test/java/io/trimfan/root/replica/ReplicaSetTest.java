@@ -62,7 +62,7 @@ class ReplicaSetTest {
 
         assertThat(countSelections()).containsOnlyKeys("e", "a");
         assertThat(replicas.selectConnection(
-                        connection -> connection.getLeafId().equals("d"), Set.of(), 1, 0))
+                        connection -> connection.getLeafId().equals("d"), _ -> true, 1, 0))
                 .isSameAs(worker.connections.get("d"));
     }
 
@@ -72,7 +72,7 @@ class ReplicaSetTest {
 
         pausing.onMessage(new Message.PauseNotice(true), 0);
         assertThat(countSelections()).containsOnlyKeys("e", "a");
-        assertThat(replicas.selectConnection(pausing::equals, Set.of(), 1, 0)).isSameAs(pausing);
+        assertThat(replicas.selectConnection(pausing::equals, _ -> true, 1, 0)).isSameAs(pausing);
 
         pausing.onMessage(new Message.PauseNotice(false), 0);
         assertThat(countSelections()).containsOnlyKeys("d", "e", "a");
@@ -82,7 +82,7 @@ class ReplicaSetTest {
     void busyAndWithdrawnReplicasAreAvoided() {
         var _ = worker.connections
                 .get("d")
-                .sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, null, new RecordingListener());
+                .sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, new RecordingListener());
         worker.connections.get("e").onMessage(new Message.Withdrawal(), 0);
 
         assertThat(countSelections()).containsOnlyKeys("a");
@@ -93,7 +93,7 @@ class ReplicaSetTest {
         assertThat(replicas.isCongested()).isFalse();
         worker.links.values().forEach(link -> link.setWritable(false));
 
-        assertThat(replicas.selectConnection(_ -> true, Set.of(), 1, 0)).isNull();
+        assertThat(replicas.selectConnection(_ -> true, _ -> true, 1, 0)).isNull();
         assertThat(replicas.isCongested()).isTrue();
     }
 
@@ -175,13 +175,17 @@ class ReplicaSetTest {
     }
 
     @Test
-    void shareOfAColdLeafRisesAsItsFramesShrink() {
-        recordFrameSize(10, "e", "a");
-        assertThat(countSelections().getOrDefault("d", 0L)).isLessThan(10);
-        recordFrameSize(16, "d");
-        assertThat(countSelections().get("d")).isBetween(120L, 220L);
-        recordFrameSize(12, "d");
-        assertThat(countSelections().get("d")).isBetween(280L, 390L);
+    void preferredReplicaComesFirstUnlessItIsEjected() {
+        LeafConnection preferred = worker.connections.get("d");
+        preferred.sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, new RecordingListener());
+        assertThat(replicas.selectConnection(_ -> true, preferred::equals, 1, 0))
+                .isSameAs(preferred);
+
+        preferred.onMessage(new Message.PauseNotice(true), 0);
+
+        assertThat(replicas.selectConnection(_ -> true, preferred::equals, 1, 0))
+                .isNotNull()
+                .isNotSameAs(preferred);
     }
 
     @ParameterizedTest
@@ -189,16 +193,6 @@ class ReplicaSetTest {
     void subsetIsLargerWithFewPartitions(int partitionCount, int workerCount, int expectedSize) {
         assertThat(ConnectionPool.computeSubsetSize(partitionCount, workerCount))
                 .isEqualTo(expectedSize);
-    }
-
-    private void recordFrameSize(int byteCount, String... leafIds) {
-        for (int index = 0; index < 30 * leafIds.length; index++) {
-            worker.connections
-                    .get(leafIds[index % leafIds.length])
-                    .getSlowStart()
-                    .recordAttempt(byteCount, 1000);
-        }
-        SlowStart.updateShares(List.of(replicas.listSlowStarts()), nowNanos);
     }
 
     /** Each serving leaf answers once per step: after 40 ms if it is one of {@code slowLeafIds}, and otherwise after 2 ms. */
@@ -227,11 +221,7 @@ class ReplicaSetTest {
     private Map<String, Long> countSelections() {
         return new SplittableRandom(1)
                 .longs(1000)
-                .mapToObj(seed -> replicas.selectConnection(
-                        _ -> true,
-                        Set.copyOf(replicas.findColdLeafIds(new SplittableRandom(~seed).nextDouble(), nowNanos)),
-                        seed,
-                        nowNanos))
+                .mapToObj(seed -> replicas.selectConnection(_ -> true, _ -> true, seed, nowNanos))
                 .collect(groupingBy(LeafConnection::getLeafId, counting()));
     }
 }

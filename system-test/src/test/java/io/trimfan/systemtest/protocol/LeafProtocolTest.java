@@ -144,8 +144,7 @@ class LeafProtocolTest {
     @Test
     void replyWithTooFewScoresIsNotReturned() {
         proxy.filter = message -> message instanceof ScoreReply reply
-                ? new ScoreReply(
-                        reply.requestId(), reply.model(), reply.version(), reply.signatureId(), new float[1], null)
+                ? new ScoreReply(reply.requestId(), reply.model(), reply.version(), reply.signatureId(), new float[1])
                 : message;
         assertProtocolError("r0", "trimfan_root_protocol_errors_total");
     }

@@ -17,8 +17,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What writes cost a warm cluster. Every score is checked against the values of the revision that its response names. */
 @ExtendWith(QuietLogs.class)
@@ -26,8 +24,7 @@ class BackfillTest {
     private static final int CANDIDATE_COUNT = 100;
 
     @AutoClose
-    private final ReuseFixture fixture =
-            new ReuseFixture(1, CANDIDATE_COUNT, ReuseFixture.LARGE_CACHE_BYTES, ReuseFixture.LARGE_CACHE_BYTES);
+    private final ReuseFixture fixture = new ReuseFixture(1, CANDIDATE_COUNT, ReuseFixture.LARGE_CACHE_BYTES);
 
     private final SimulatedCluster cluster = fixture.cluster;
     private final FeatureGroup group =
@@ -39,22 +36,6 @@ class BackfillTest {
         fixture.deployVersions(feature -> !feature.group().equals(group.name()));
         cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         runCompleteTraffic(5000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void unreadGroupAddsNoRowToAnyLeafEvenFromANewRoot(boolean reportsChangedGroups) {
-        cluster.store.reportsChangedGroups = reportsChangedGroups;
-        double insertedCount = countInsertedRows("p");
-
-        cluster.store.backfillGroup(group);
-        runCompleteTraffic(2500);
-        assertLatestRevisions(cluster.results.getLast());
-        assertThat(countInsertedRows("p")).isEqualTo(insertedCount);
-
-        fixture.restartRoot(0);
-        runCompleteTraffic(2500);
-        assertThat(countInsertedRows("p")).isEqualTo(insertedCount);
     }
 
     @Test
@@ -84,24 +65,8 @@ class BackfillTest {
     }
 
     @Test
-    void groupOfOneModelAddsNoRowToTheLeavesOfAnother() {
-        cluster.store.backfillGroup(group);
-        var _ = deployReader();
-        double readerCount = countInsertedRows("p2");
-        double otherCount = countInsertedRows("p0") + countInsertedRows("p1");
-
-        cluster.store.backfillGroup(group);
-        runCompleteTraffic(2500);
-
-        assertLatestRevisions(cluster.results.getLast());
-        assertThat(countInsertedRows("p2") - readerCount).isGreaterThanOrEqualTo(CANDIDATE_COUNT);
-        assertThat(countInsertedRows("p0") + countInsertedRows("p1")).isEqualTo(otherCount);
-    }
-
-    @Test
-    void hotRowDelaysNoRequestAndIsSentAFewTimesPerSecond() {
+    void hotRowDelaysNoRequest() {
         double missCount = cluster.sumRootCounters("trimfan.root.cache.misses");
-        double insertedCount = countInsertedRows("p2-0");
 
         for (int millis = 0; millis < 4000; millis += 10) {
             cluster.events.scheduleAfterMillis(millis, () -> fixture.updateCandidates(fixture.candidateIds.getFirst()));
@@ -109,7 +74,6 @@ class BackfillTest {
         runCompleteTraffic(4000);
 
         assertThat(cluster.sumRootCounters("trimfan.root.cache.misses")).isEqualTo(missCount);
-        assertThat(countInsertedRows("p2-0") - insertedCount).isBetween(4.0, 30.0);
     }
 
     @Test
@@ -188,11 +152,5 @@ class BackfillTest {
             assertThat(candidates.getRevision(index))
                     .isEqualTo(cluster.store.getCandidateRevision(candidates.ids()[index]));
         }
-    }
-
-    private double countInsertedRows(String leafIdPrefix) {
-        return fixture.insertedHashesByLeaf.entries().stream()
-                .filter(entry -> entry.getKey().startsWith(leafIdPrefix))
-                .count();
     }
 }

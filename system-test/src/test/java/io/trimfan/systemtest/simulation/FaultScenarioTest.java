@@ -21,7 +21,6 @@ import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.leaf.LoadedModel;
 import io.trimfan.leaf.ModelManager;
-import io.trimfan.reuse.leaf.TrimmedRowCache;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.MissingPartition.Reason;
@@ -93,6 +92,7 @@ class FaultScenarioTest {
 
     @Test
     void slowReplicaIsEjectedAndReturns() {
+        cluster.enableResidentRows();
         cluster.getLeafProcess("p2-0").sendDelayMillis = 150;
         List<ScoreResult> duringFault = cluster.runTraffic(5000);
         assertThat(duringFault).allMatch(CheckedRequest::isComplete);
@@ -414,32 +414,6 @@ class FaultScenarioTest {
             action.run();
             cluster.events.advanceMillis(1000);
         }
-    }
-
-    @Test
-    void reusedRowsFollowUpdatesAndEvictions() {
-        assertThat(measureByteRatioWithUpdates(64 << 10)).isLessThan(0.7);
-    }
-
-    @Test
-    void byteBoundHoldsWhenRowCacheIsTooSmall() {
-        assertThat(measureByteRatioWithUpdates(TrimmedRowCache.MIN_CAPACITY)).isLessThanOrEqualTo(1.1);
-    }
-
-    private double measureByteRatioWithUpdates(long rowCacheBytes) {
-        cluster.rowCacheBytes = rowCacheBytes;
-        cluster.getLeafProcess("p2-0").crash();
-        cluster.startLeaf("p2-0");
-        Feature image = cluster.registry.getState().catalog().findFeature("image");
-        cluster.registry.startCanary("share", cluster.registry.publishVersion("share", List.of(image)), 100);
-        for (int round = 0; round < 10; round++) {
-            cluster.store.backfillGroup(cluster.registry.getState().catalog().findGroup(image.scope(), image.group()));
-            cluster.restartRoot(round % 2);
-            assertThat(cluster.runTraffic(1000)).allMatch(CheckedRequest::isComplete);
-        }
-        MeterRegistry meters = cluster.leaves.get("p2-0").meters();
-        assertThat(meters.counter("trimfan.leaf.reused.rows").count()).isPositive();
-        return computeByteRatio(meters);
     }
 
     private static double computeByteRatio(MeterRegistry meters) {

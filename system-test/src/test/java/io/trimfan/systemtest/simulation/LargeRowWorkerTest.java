@@ -11,7 +11,6 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.node.Credentials;
 import io.trimfan.root.engine.EngineSettings;
-import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.scoring.ScoreQuery;
@@ -39,7 +38,7 @@ class LargeRowWorkerTest {
             SimulatedProcess firstWorker = new SimulatedProcess("first", cluster.events, new SplittableRandom(1));
             SimulatedProcess lastWorker = new SimulatedProcess("last", cluster.events, new SplittableRandom(1));
             ScoringEngine engine = new ScoringEngine(
-                    new EngineSettings("r2", Credentials.NONE, 1 << 20, true, RowReuse.AUTO, 1),
+                    new EngineSettings("r2", Credentials.NONE, 1 << 20, true, false, 1),
                     List.of(new WorkerRuntime(firstWorker, (_, _) -> {}), new WorkerRuntime(lastWorker, (_, _) -> {})),
                     cluster.store,
                     () -> true,

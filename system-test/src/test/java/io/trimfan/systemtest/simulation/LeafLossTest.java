@@ -21,8 +21,7 @@ class LeafLossTest {
     private static final int UPDATE_INTERVAL_MILLIS = 50;
 
     @AutoClose
-    private final ReuseFixture fixture =
-            new ReuseFixture(1, 300, ReuseFixture.SMALL_ROOT_CACHE_BYTES, ReuseFixture.LARGE_CACHE_BYTES);
+    private final ReuseFixture fixture = new ReuseFixture(1, 300, ReuseFixture.SMALL_ROOT_CACHE_BYTES);
 
     private final SimulatedCluster cluster = fixture.cluster;
     private final OpenLoopClient client = new OpenLoopClient(cluster);

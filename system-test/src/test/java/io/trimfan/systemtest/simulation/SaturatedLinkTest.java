@@ -51,6 +51,7 @@ class SaturatedLinkTest {
     @ParameterizedTest
     @EnumSource
     void requestsAreWeighedBySize(Discipline discipline) {
+        cluster.enableResidentRows();
         client.candidateCounts = () -> cluster.random.nextInt(20) == 0 ? 200 : 2;
         client.limitLink(discipline, 200);
 

@@ -23,15 +23,24 @@ import io.trimfan.leaf.LoadedModel;
 import io.trimfan.leaf.ModelManager;
 import io.trimfan.leaf.RootConnections;
 import io.trimfan.leaf.RowAssembler;
+import io.trimfan.leaf.table.FixedTables;
+import io.trimfan.leaf.table.ResidentTables;
+import io.trimfan.leaf.table.StreamBudget;
 import io.trimfan.node.Credentials;
-import io.trimfan.reuse.leaf.TrimmedRowCache;
+import io.trimfan.publisher.PublisherEngine;
+import io.trimfan.publisher.PublisherSettings;
+import io.trimfan.publisher.table.TableLimits;
+import io.trimfan.resident.table.TableMemory;
 import io.trimfan.root.engine.EngineSettings;
-import io.trimfan.root.engine.RowReuse;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.engine.WorkerRuntime;
+import io.trimfan.root.fetch.IndexUpdater;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.stream.RowStream;
+import io.trimfan.stream.StreamClient;
+import io.trimfan.transport.Connector;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.CatalogReply;
 import io.trimfan.transport.Message.DesiredState;
@@ -63,6 +72,8 @@ final class SimulatedCluster implements AutoCloseable {
             LeafMetrics metrics,
             MeterRegistry meters) {}
 
+    record Publisher(SimulatedProcess process, PublisherEngine engine) {}
+
     final EventQueue events = new EventQueue();
     final RandomGenerator random;
     final SimulatedRegistry registry;
@@ -71,13 +82,17 @@ final class SimulatedCluster implements AutoCloseable {
     /** By address, which is the ID of the leaf that first listened on it. */
     final Map<String, Leaf> leaves = new TreeMap<>();
 
+    /** By address. A leaf that starts before the first has row reuse off. */
+    final Map<String, Publisher> publishers = new TreeMap<>();
+
     final List<ScoreResult> results = new ArrayList<>();
+
+    /** Applies to leaves started from now on. */
+    long tableBytes = 64 << 20;
     /** Applies to roots started from now on. */
     boolean trimming = true;
     /** Applies to roots started from now on. */
     long rootCacheBytes = 1 << 20;
-    /** Applies to leaves started from now on. The minimum holds less than one request, so rows are evicted at every step. */
-    long rowCacheBytes = TrimmedRowCache.MIN_CAPACITY;
     /** Whether a third of the requests have enough candidates for row reuse. */
     boolean hasLargeRequests = true;
 
@@ -90,7 +105,6 @@ final class SimulatedCluster implements AutoCloseable {
 
     int refusedConnectionCount;
 
-    private final List<RowAssembler> rowCaches = new ArrayList<>();
     private final MeterRegistry rootMeters = new SimpleMeterRegistry();
 
     SimulatedCluster(long seed, int replicaCount) {
@@ -119,10 +133,15 @@ final class SimulatedCluster implements AutoCloseable {
     void startLeaf(String leafId, String address) {
         String partition = leafId.substring(0, leafId.indexOf('-'));
         SimulatedProcess process = new SimulatedProcess(leafId, events, random);
+        MeterRegistry meters = new SimpleMeterRegistry();
+        TableMemory memory = new TableMemory(tableBytes);
+        StreamBudget budget = new StreamBudget(process.getNanoTime());
+        ResidentTables tables = new ResidentTables(process, createStream(process), memory, budget, meters);
         ModelManager models = new ModelManager(
                 new LeafIdentity(SimulatedRegistry.CLUSTER_ID, partition, leafId),
                 process,
-                name -> loadModel(process, name));
+                name -> loadModel(process, name),
+                publishers.isEmpty() ? new FixedTables(Map.of()) : tables);
         process.isShadowVersion = version -> {
             Deployment deployment = models.getState().desiredState().deployment();
             Canary canary = deployment == null ? null : deployment.canary();
@@ -130,13 +149,59 @@ final class SimulatedCluster implements AutoCloseable {
                     && canary.mode() == Canary.Mode.SHADOW
                     && canary.version().equals(version);
         };
-        MeterRegistry meters = new SimpleMeterRegistry();
-
-        RowAssembler rows = new RowAssembler(rowCacheBytes, rowCaches.size(), meters);
-        rowCaches.add(rows);
+        RowAssembler rows = new RowAssembler(memory, budget, meters);
         leaves.put(address, new Leaf(process, models, rows, new LeafMetrics(meters), meters));
-        registry.watchState(process, state -> models.updateDesiredState(DesiredState.of(state, partition)));
+        registry.watchState(process, state -> {
+            tables.setPublishers(state.clusterId(), state.publishers());
+            models.updateDesiredState(DesiredState.of(state, partition));
+        });
         registry.registerLeaf(new LeafEndpoint(leafId, partition, address));
+    }
+
+    /** Starts a publisher, restarts the running leaves with row reuse on, and waits until all nodes hold its rows. */
+    void enableResidentRows() {
+        startPublisher("publisher-0");
+        new TreeMap<>(leaves).forEach((address, leaf) -> {
+            if (!leaf.process.crashed) {
+                leaf.process.crash();
+                startLeaf(leaf.process.name, address);
+            }
+        });
+        events.advanceMillis(4000);
+        assertThat(roots).allMatch(root -> root.engine.getIndex().isLoaded());
+    }
+
+    void startPublisher(String address) {
+        SimulatedProcess process = new SimulatedProcess(address, events, random);
+        PublisherEngine engine = new PublisherEngine(
+                new PublisherSettings(address, Credentials.NONE, new TableLimits(64 << 20, 4096), random.nextLong()),
+                process,
+                createPublisherConnector(process),
+                store.connectPublisher(process),
+                new SimpleMeterRegistry(),
+                failure -> {
+                    throw new AssertionError(failure);
+                });
+        publishers.put(address, new Publisher(process, engine));
+        registry.watchState(process, state -> engine.setPeers(state.clusterId(), state.publishers()));
+        registry.registerPublisher(address);
+        engine.start();
+    }
+
+    private RowStream createStream(SimulatedProcess process) {
+        return new StreamClient(process, createPublisherConnector(process), Credentials.NONE, process.name);
+    }
+
+    private Connector createPublisherConnector(SimulatedProcess process) {
+        return (address, listener) -> {
+            Publisher publisher = publishers.get(address);
+            if (publisher.process.crashed) {
+                process.execute(() -> listener.onClose(new ConnectException("Connection refused")));
+            } else {
+                SimulatedLink.connect(
+                        events, random, process, listener, publisher.process, publisher.engine.createListener());
+            }
+        };
     }
 
     void addRoot() {
@@ -224,9 +289,7 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        rowCaches.forEach(RowAssembler::close);
-    }
+    public void close() {}
 
     private Root createRoot(String rootId) {
         SimulatedProcess process = new SimulatedProcess(rootId, events, random);
@@ -252,11 +315,16 @@ final class SimulatedCluster implements AutoCloseable {
             }
         });
 
-        EngineSettings settings = new EngineSettings(
-                rootId, Credentials.NONE, rootCacheBytes, trimming, RowReuse.AUTO, random.nextLong());
+        EngineSettings settings =
+                new EngineSettings(rootId, Credentials.NONE, rootCacheBytes, trimming, true, random.nextLong());
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
-        registry.watchState(process, engine::updateClusterState);
+        RowStream stream = createStream(process);
+        var _ = stream.subscribeIndex(new IndexUpdater(engine.getIndex(), process));
+        registry.watchState(process, state -> {
+            stream.setPublishers(state.clusterId(), state.publishers());
+            engine.updateClusterState(state);
+        });
         return new Root(process, engine);
     }
 

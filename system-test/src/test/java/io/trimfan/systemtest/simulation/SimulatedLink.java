@@ -125,7 +125,6 @@ final class SimulatedLink implements Link {
                 reply.version(),
                 reply.signatureId(),
                 reply.scores(),
-                reply.cacheReport(),
                 scoringNanos,
                 reply.queueNanos(),
                 reply.requiredBytes());

@@ -57,6 +57,7 @@ final class SimulatedRegistry {
 
     final Set<ModelVersion> corruptArtifacts = new HashSet<>();
 
+    private final List<String> publishers = new ArrayList<>();
     private final EventQueue events;
     private final RandomGenerator random;
     private final Map<ModelVersion, Model> artifacts = new HashMap<>();
@@ -81,7 +82,14 @@ final class SimulatedRegistry {
         // Like ClusterWatcher, which reads only the deployments of assigned models.
         Map<String, Deployment> assigned = Maps.filterKeys(deployments, topology.modelByPartition()::containsValue);
         return new ClusterState(
-                CLUSTER_ID, catalog, topology, assigned, List.copyOf(leaves.values()), digests, List.of());
+                CLUSTER_ID, catalog, topology, assigned, List.copyOf(leaves.values()), digests, publishers);
+    }
+
+    void registerPublisher(String address) {
+        if (!publishers.contains(address)) {
+            publishers.add(address);
+            notifyWatchers();
+        }
     }
 
     String getDigest(ModelVersion name) {

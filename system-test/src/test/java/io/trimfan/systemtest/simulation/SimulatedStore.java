@@ -9,9 +9,11 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.publisher.source.CandidateStore;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.feed.ChangeListener;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -102,6 +104,50 @@ final class SimulatedStore implements RowSource {
                 scheduleProof(process, listener);
             }
         });
+    }
+
+    /** Returns a publisher's access. Its reads fail during an outage, and add no load. */
+    CandidateStore connectPublisher(SimulatedProcess process) {
+        return new CandidateStore() {
+            @Override
+            public int getShardCount() {
+                return 1;
+            }
+
+            @Override
+            public void subscribe(ChangeListener listener) {
+                SimulatedStore.this.subscribe(process, listener);
+            }
+
+            @Override
+            public CompletableFuture<IdPage> listIds(int shard, String cursor) {
+                return answerRead(new IdPage(
+                        latestWrites.keySet().stream()
+                                .filter(key -> key.scope == Scope.CANDIDATE)
+                                .mapToLong(Key::id)
+                                .sorted()
+                                .toArray(),
+                        null));
+            }
+
+            @Override
+            public CompletableFuture<List<RowRead>> fetchRows(long[] ids) {
+                return answerRead(Arrays.stream(ids)
+                        .mapToObj(id -> latestWrites.get(new Key(Scope.CANDIDATE, id)))
+                        .map(write -> RowRead.ofCurrent(write == null ? null : write.row))
+                        .toList());
+            }
+
+            private <T> CompletableFuture<T> answerRead(T answer) {
+                CompletableFuture<T> result = new CompletableFuture<>();
+                process.schedule(
+                        1_000_000,
+                        available && !stalled && !areCandidatesStalled
+                                ? () -> result.complete(answer)
+                                : () -> result.completeExceptionally(new IOException("the store is down")));
+                return result;
+            }
+        };
     }
 
     void backfillGroup(FeatureGroup group) {

@@ -46,7 +46,6 @@ class SlowMachineTest {
 
     private void startCluster(int replicaCount) {
         cluster = new SimulatedCluster(1, replicaCount);
-        cluster.rowCacheBytes = 256 << 10;
         List<String> partitions = IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(index -> "p" + index)
                 .toList();
@@ -61,6 +60,7 @@ class SlowMachineTest {
             cluster.registry.startCanary(model, cluster.registry.publishVersion(model, _ -> true), 100);
         }
         cluster.events.advanceMillis(2000);
+        cluster.enableResidentRows();
         sendRequests(2000);
     }
 

@@ -1,0 +1,254 @@
+package io.trimfan.leaf.table;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.catalog.SignatureId;
+import io.trimfan.resident.ResidentFormat;
+import io.trimfan.resident.table.RowTable;
+import io.trimfan.resident.table.TableMemory;
+import io.trimfan.stream.RowStream;
+import io.trimfan.transport.Scheduler;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the candidate features of a leaf's versions, and no others. Thread-safe: only the stream's thread accesses the mutable state,
+ * which it publishes as a {@link TableState}. That thread waits for frames, so it must not be one that scores.
+ */
+public final class ResidentTables implements TableLoader, StreamedTable.Listener {
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+    /** A version waits this long for a registered publisher to answer, and then serves plain frames. */
+    private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    /** A table that failed is loaded again after this time, or as soon as a version has been released. */
+    private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(300);
+
+    private static final Logger logger = LoggerFactory.getLogger(ResidentTables.class);
+
+    /** The tables of one signature. */
+    private static final class Version {
+        final Signature features;
+        final double rowBytes;
+        List<StreamedTable> tables = List.of();
+        long connectedNanos;
+
+        @Nullable
+        String error;
+
+        long retryNanos;
+
+        Version(Signature signature) {
+            features = ResidentFormat.selectCandidateFeatures(signature);
+            rowBytes = (double) ResidentFormat.computeMinRowBitCount(features) / Byte.SIZE - Integer.BYTES;
+        }
+
+        boolean isLoaded() {
+            return error == null && tables.stream().allMatch(StreamedTable::isLoaded);
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final RowStream stream;
+    private final TableMemory memory;
+    private final StreamBudget budget;
+    private final Counter loadedBytes;
+    private final Counter streamedBytes;
+    private final Counter receivedBytes;
+    private final Map<SignatureId, Version> versions = new LinkedHashMap<>();
+    private final List<StreamedTable> tables = new ArrayList<>();
+    private boolean hasPublishers;
+    private boolean paused;
+    private boolean ticking;
+    private volatile Runnable listener = () -> {};
+    private volatile TableState state = TableState.EMPTY;
+
+    /** {@code scheduler} is that of {@code stream}. */
+    public ResidentTables(
+            Scheduler scheduler, RowStream stream, TableMemory memory, StreamBudget budget, MeterRegistry registry) {
+        this.scheduler = scheduler;
+        this.stream = stream;
+        this.memory = memory;
+        this.budget = budget;
+        loadedBytes = registry.counter("trimfan.leaf.loaded.bytes");
+        streamedBytes = registry.counter("trimfan.leaf.streamed.bytes");
+        receivedBytes = registry.counter("trimfan.leaf.received.bytes");
+        registry.gauge("trimfan.leaf.table.bytes", memory, used -> (double) used.getUsedBytes());
+        registry.gauge("trimfan.leaf.stream.paused", this, self -> self.state.paused() ? 1 : 0);
+    }
+
+    @Override
+    public TableState getState() {
+        return state;
+    }
+
+    @Override
+    public void setListener(Runnable stateListener) {
+        listener = stateListener;
+    }
+
+    /** See {@link RowStream#setPublishers}. */
+    public void setPublishers(String clusterId, List<String> addresses) {
+        scheduler.execute(() -> {
+            hasPublishers = !addresses.isEmpty();
+            stream.setPublishers(clusterId, addresses);
+        });
+    }
+
+    @Override
+    public void retainSignatures(List<Signature> signatures) {
+        scheduler.execute(() -> {
+            long nowNanos = scheduler.getNanoTime();
+            if (versions.keySet()
+                    .retainAll(signatures.stream().map(Signature::getId).toList())) {
+                versions.values().forEach(version -> version.retryNanos = nowNanos);
+            }
+            // New versions are planned first, because they may read columns that only a released one did.
+            signatures.forEach(signature ->
+                    versions.computeIfAbsent(signature.getId(), _ -> planVersion(new Version(signature), nowNanos)));
+            updateTables();
+            if (!ticking) {
+                ticking = true;
+                scheduler.schedule(TICK_NANOS, this::runTick);
+            }
+        });
+    }
+
+    @Override
+    public void onBytes(int byteCount, boolean isLoad, boolean isCatchUp) {
+        if (isLoad) {
+            loadedBytes.increment(byteCount);
+        } else {
+            streamedBytes.increment(byteCount);
+            receivedBytes.increment(byteCount);
+            budget.recordStream(byteCount, isCatchUp);
+        }
+    }
+
+    @Override
+    public void onChange() {
+        scheduler.execute(this::updateTables);
+    }
+
+    private Version planVersion(Version version, long nowNanos) {
+        TablePlan<StreamedTable> plan = TablePlan.planTables(version.features, tables);
+        version.tables = new ArrayList<>(plan.tables());
+        if (!plan.missingFeatures().getFeatures().isEmpty()) {
+            tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this));
+            version.tables.addFirst(tables.getLast());
+        }
+        version.connectedNanos = nowNanos;
+        version.error = null;
+        return version;
+    }
+
+    private void runTick() {
+        scheduler.schedule(TICK_NANOS, this::runTick);
+        double rowBytes = versions.values().stream()
+                .mapToDouble(version -> version.rowBytes)
+                .min()
+                .orElse(0);
+        long backlogBytes =
+                tables.stream().mapToLong(StreamedTable::getBacklogBytes).sum();
+        paused = !budget.updateBalance(rowBytes, backlogBytes, scheduler.getNanoTime());
+        tables.forEach(table -> table.setPaused(paused));
+        updateTables();
+    }
+
+    private void updateTables() {
+        long nowNanos = scheduler.getNanoTime();
+        for (Version version : versions.values()) {
+            recordFailure(version, nowNanos);
+        }
+        releaseUnusedColumns();
+        for (Version version : versions.values()) {
+            if (version.error != null && nowNanos - version.retryNanos >= 0) {
+                var _ = planVersion(version, nowNanos);
+            }
+        }
+        publishState(nowNanos);
+    }
+
+    private static void recordFailure(Version version, long nowNanos) {
+        for (StreamedTable table : version.tables) {
+            TrimfanException failure = table.getFailure();
+            if (failure != null) {
+                version.error = failure.getMessage();
+                version.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+                version.tables = List.of();
+                logger.warn("Cannot hold the rows of {}: {}", version.features, version.error);
+                return;
+            }
+        }
+    }
+
+    private void releaseUnusedColumns() {
+        for (StreamedTable table : List.copyOf(tables)) {
+            List<Version> readers = versions.values().stream()
+                    .filter(version -> version.tables.contains(table))
+                    .toList();
+            if (readers.isEmpty()) {
+                tables.remove(table);
+                table.close();
+            } else if (table.getStreamedFeatures().getFeatures().stream()
+                    .anyMatch(feature -> !isRead(feature.name(), readers))) {
+                table.narrowFeatures(Signature.of(table.getStreamedFeatures().getFeatures().stream()
+                        .filter(feature -> isRead(feature.name(), readers))
+                        .toList()));
+            }
+        }
+    }
+
+    private static boolean isRead(String featureName, List<Version> readers) {
+        return readers.stream().anyMatch(version -> version.features.indexOf(featureName) >= 0);
+    }
+
+    private void publishState(long nowNanos) {
+        Map<SignatureId, List<RowTable>> tablesBySignature = new LinkedHashMap<>();
+        Set<SignatureId> settledIds = new HashSet<>();
+        Map<SignatureId, String> errors = new LinkedHashMap<>();
+        versions.forEach((id, version) -> {
+            if (version.tables.stream().allMatch(StreamedTable::isConnected)) {
+                version.connectedNanos = nowNanos;
+            }
+            if (version.isLoaded()) {
+                tablesBySignature.put(
+                        id, version.tables.stream().map(StreamedTable::getTable).toList());
+            } else if (version.error != null) {
+                errors.put(id, version.error);
+            }
+            long timeoutNanos = hasPublishers ? CONNECT_TIMEOUT_NANOS : 0;
+            boolean isLoading = version.tables.stream().allMatch(StreamedTable::isConnected)
+                    || nowNanos - version.connectedNanos < timeoutNanos;
+            if (version.isLoaded() || version.error != null || !isLoading) {
+                settledIds.add(id);
+            }
+        });
+        if (!tablesBySignature.keySet().equals(state.tablesBySignature().keySet())) {
+            budget.startGracePeriod(nowNanos);
+            logger.info(
+                    "Holding the rows of {} signatures in {} tables of {} MiB",
+                    tablesBySignature.size(),
+                    tables.size(),
+                    memory.getUsedBytes() >> 20);
+        }
+        TableState newState = new TableState(
+                tablesBySignature, settledIds, errors, paused || tables.stream().anyMatch(StreamedTable::isBehind));
+        if (!newState.equals(state)) {
+            state = newState;
+            listener.run();
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package io.trimfan.resident.index;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.Row;
+import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.ResidentFormat;
+import io.trimfan.resident.RowShape;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A root's list of the candidate rows that the leaves hold. It has no values, and proves no absence: a row that it does not return
+ * must be fetched. Thread-safe, but only one thread may pass on the stream.
+ */
+public final class ResidentIndex {
+    /** The heap that one ordinal takes, with its share of the {@link OrdinalMap}. */
+    public static final int BYTES_PER_ORDINAL = IndexEntries.ENTRY_SIZE + 2 * Integer.BYTES;
+
+    /** The age of a shard's proof at which its rows are no longer used. The promised bound is 30 s. */
+    static final long MAX_AGE_NANOS = SECONDS.toNanos(29);
+
+    /** A write is remembered this long after a proof has covered it, because a failover can return to an earlier state. */
+    private static final long WRITE_RETENTION_NANOS = SECONDS.toNanos(5);
+
+    /** Bounds how long a lookup waits for the stream. */
+    private static final int ENTRIES_PER_LOCK = 256;
+
+    private final StampedLock lock = new StampedLock();
+    private final int maxOrdinalCount;
+    private final IndexEntries entries;
+    private final OrdinalMap ordinalById;
+    private final ShapeTable shapes = new ShapeTable();
+
+    /** When this root's writes were acknowledged, oldest first. */
+    private final LinkedHashMap<Long, Long> writeNanosById = new LinkedHashMap<>();
+
+    /** The time of the latest write that is no longer remembered. An earlier proof may lack it. */
+    private long forgottenWriteNanos;
+
+    /** By shard. Empty until the first batch has ended. */
+    private volatile long[] provenNanos = {};
+
+    private volatile int ordinalCount;
+
+    /** Rows from ordinal {@code maxOrdinalCount} on are left out. */
+    public ResidentIndex(int maxOrdinalCount, long nowNanos) {
+        this.maxOrdinalCount = maxOrdinalCount;
+        forgottenWriteNanos = nowNanos - MAX_AGE_NANOS;
+        entries = new IndexEntries(nowNanos);
+        ordinalById = new OrdinalMap(entries::getId);
+    }
+
+    /** Makes room for the ordinals below {@code count}. Returns false if the index's limit excludes some. */
+    public boolean reserveOrdinals(int count) {
+        int reservedCount = Math.min(count, maxOrdinalCount);
+        // Both publish their new memory only when it is filled, so lookups continue meanwhile.
+        entries.reserveOrdinals(reservedCount);
+        ordinalById.reserveEntries(reservedCount);
+        ordinalCount = Math.max(ordinalCount, reservedCount);
+        return reservedCount == count;
+    }
+
+    public void applyBlock(IndexBlock block) {
+        for (int start = 0; start < block.ordinals().length; start += ENTRIES_PER_LOCK) {
+            long stamp = lock.writeLock();
+            try {
+                for (int index = start; index < Math.min(start + ENTRIES_PER_LOCK, block.ordinals().length); index++) {
+                    applyEntry(block, index);
+                }
+            } finally {
+                lock.unlockWrite(stamp);
+            }
+        }
+    }
+
+    /** Records that each shard's rows were current at its time in {@code shardNanos}, or later. It may precede an earlier call's. */
+    public void applyProofs(long[] shardNanos) {
+        long stamp = lock.writeLock();
+        try {
+            long oldestNanos = findOldestNanos(shardNanos);
+            long previousNanos = isLoaded() ? findOldestNanos(provenNanos) : forgottenWriteNanos;
+            provenNanos = shardNanos.clone();
+            for (Map.Entry<Long, Long> write : writeNanosById.reversed().entrySet()) {
+                if (write.getValue() - oldestNanos <= 0 && write.getValue() - previousNanos <= 0) {
+                    break;
+                }
+                markIfWritten(write.getKey());
+            }
+            forgetWrites(oldestNanos - WRITE_RETENTION_NANOS);
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    /** Withholds the rows of {@code ids}, which this root has changed, until the index is proven to have that change. */
+    public void recordWrites(long[] ids, long nowNanos) {
+        long stamp = lock.writeLock();
+        try {
+            // Concurrent callers may arrive out of order.
+            Map.Entry<Long, Long> latest = writeNanosById.lastEntry();
+            long writeNanos = latest != null && latest.getValue() - nowNanos > 0 ? latest.getValue() : nowNanos;
+            for (long id : ids) {
+                writeNanosById.putLast(id, writeNanos);
+                markIfWritten(id);
+            }
+            forgetWrites(nowNanos - MAX_AGE_NANOS);
+        } finally {
+            lock.unlockWrite(stamp);
+        }
+    }
+
+    /** Returns the rows of {@code ids} that are current, and that have every candidate feature of {@code signatures}. */
+    public ResidentRows lookUpRows(long[] ids, List<Signature> signatures, long nowNanos) {
+        if (!isLoaded() || ids.length > ResidentFormat.MAX_ROW_COUNT) {
+            return ResidentRows.NONE;
+        }
+        int[] ordinals = new int[ids.length];
+        @Nullable Row[] rows = new Row[ids.length];
+        long stamp = lock.readLock();
+        try {
+            findOrdinals(ids, ordinals);
+            long[] shardNanos = provenNanos;
+            boolean hasStaleShard = !isUsableProof(findOldestNanos(shardNanos), nowNanos);
+            for (int index = 0; index < ids.length; index++) {
+                if (ordinals[index] != OrdinalMap.ABSENT
+                        && !(hasStaleShard && !isUsableProof(getProvenNanos(shardNanos, ids[index]), nowNanos))) {
+                    rows[index] = findRow(ordinals[index], signatures, nowNanos);
+                }
+            }
+        } finally {
+            lock.unlockRead(stamp);
+        }
+        return new ResidentRows(ids, ordinals, rows, signatures);
+    }
+
+    /** Whether a whole batch has been applied. */
+    public boolean isLoaded() {
+        return provenNanos.length > 0;
+    }
+
+    /** Returns the age of the oldest shard's proof, or 0 before the first batch. */
+    public long getAgeNanos(long nowNanos) {
+        long[] shardNanos = provenNanos;
+        return shardNanos.length == 0 ? 0 : nowNanos - findOldestNanos(shardNanos);
+    }
+
+    public int getRowCount() {
+        return ordinalById.getSize();
+    }
+
+    /** Each pass has one cache miss per row, and those of different rows overlap. */
+    private void findOrdinals(long[] ids, int[] ordinals) {
+        ordinalById.guessOrdinals(ids, ordinals);
+        long[] guessedIds = new long[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            guessedIds[index] = ordinals[index] == OrdinalMap.ABSENT ? ids[index] : entries.getId(ordinals[index]);
+        }
+        for (int index = 0; index < ids.length; index++) {
+            if (guessedIds[index] != ids[index]) {
+                ordinals[index] = ordinalById.findOrdinal(ids[index]);
+            }
+        }
+    }
+
+    private @Nullable Row findRow(int ordinal, List<Signature> signatures, long nowNanos) {
+        Row template = entries.isUsable(ordinal, nowNanos)
+                ? shapes.findTemplate(entries.getShapeIndex(ordinal), signatures)
+                : null;
+        long revision = entries.getRevision(ordinal);
+        return template == null ? null : template.viewSameShape(revision, revision, null, 0, entries.getSize(ordinal));
+    }
+
+    private void applyEntry(IndexBlock block, int index) {
+        int ordinal = block.ordinals()[index];
+        long id = block.ids()[index];
+        RowShape shape = block.shapes()[index];
+        if (ordinal < ordinalCount) {
+            ordinalById.removeOrdinal(ordinal);
+        }
+        if (shape == null) {
+            return;
+        }
+        int shapeIndex = shapes.findIndex(shape);
+        if (ordinal < ordinalCount && shapeIndex >= 0) {
+            entries.setEntry(
+                    ordinal,
+                    id,
+                    block.revisions()[index],
+                    shapeIndex,
+                    block.sizes()[index],
+                    block.expiryNanos()[index]);
+            entries.setWritten(ordinal, !writeNanosById.isEmpty() && hasUncoveredWrite(id));
+            ordinalById.putOrdinal(ordinal);
+        } else {
+            // The entity's earlier row is superseded all the same.
+            int earlierOrdinal = ordinalById.findOrdinal(id);
+            if (earlierOrdinal != OrdinalMap.ABSENT) {
+                ordinalById.removeOrdinal(earlierOrdinal);
+            }
+        }
+    }
+
+    private boolean isUsableProof(long nanos, long nowNanos) {
+        return nowNanos - nanos < MAX_AGE_NANOS && nanos - forgottenWriteNanos >= 0;
+    }
+
+    private boolean hasUncoveredWrite(long id) {
+        Long writeNanos = writeNanosById.get(id);
+        return writeNanos != null && (!isLoaded() || getProvenNanos(provenNanos, id) - writeNanos < 0);
+    }
+
+    private void markIfWritten(long id) {
+        int ordinal = ordinalById.findOrdinal(id);
+        if (ordinal != OrdinalMap.ABSENT) {
+            entries.setWritten(ordinal, hasUncoveredWrite(id));
+        }
+    }
+
+    private void forgetWrites(long limitNanos) {
+        for (Map.Entry<Long, Long> oldest = writeNanosById.firstEntry();
+                oldest != null && oldest.getValue() - limitNanos < 0;
+                oldest = writeNanosById.firstEntry()) {
+            writeNanosById.pollFirstEntry();
+            forgottenWriteNanos = oldest.getValue();
+            markIfWritten(oldest.getKey());
+        }
+    }
+
+    private static long findOldestNanos(long[] shardNanos) {
+        long oldestNanos = shardNanos[0];
+        for (long nanos : shardNanos) {
+            oldestNanos = nanos - oldestNanos < 0 ? nanos : oldestNanos;
+        }
+        return oldestNanos;
+    }
+
+    private static long getProvenNanos(long[] shardNanos, long id) {
+        return shardNanos[new EntityKey(Scope.CANDIDATE, id).computeShard(shardNanos.length)];
+    }
+}

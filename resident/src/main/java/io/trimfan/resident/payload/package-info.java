@@ -1,0 +1,5 @@
+/** A root's side of the resident payload. */
+@NullMarked
+package io.trimfan.resident.payload;
+
+import org.jspecify.annotations.NullMarked;

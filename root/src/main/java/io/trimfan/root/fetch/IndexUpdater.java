@@ -1,0 +1,96 @@
+package io.trimfan.root.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.index.ResidentIndex;
+import io.trimfan.stream.IndexListener;
+import io.trimfan.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the publisher's stream to a root's index, late enough that the leaves hold each row that it names. */
+public final class IndexUpdater implements IndexListener {
+    /** A leaf that lags by more rejects frames. The delay is part of the 2 s within which a write is used. */
+    public static final long DELAY_NANOS = MILLISECONDS.toNanos(400);
+
+    private static final Logger logger = LoggerFactory.getLogger(IndexUpdater.class);
+
+    private final ResidentIndex index;
+    private final Scheduler scheduler;
+    private final Queue<Runnable> delayedSteps = new ArrayDeque<>();
+
+    /** The proofs that the index has, followed by those of the delayed batches. */
+    private final Deque<long[]> proofs = new ArrayDeque<>();
+
+    private boolean isIndexFull;
+
+    /** {@code scheduler} is that of the subscription. */
+    public IndexUpdater(ResidentIndex index, Scheduler scheduler) {
+        this.index = index;
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public void onOrdinalCount(int ordinalCount) {
+        if (!index.reserveOrdinals(ordinalCount) && !isIndexFull) {
+            isIndexFull = true;
+            logger.warn(
+                    "The index cannot hold {} rows, so the others are fetched for each request; raise --cache-megabytes, which enlarges the heap",
+                    ordinalCount);
+        }
+    }
+
+    @Override
+    public void onEntries(IndexBlock block) {
+        if (!proofs.isEmpty()) {
+            runDelayed(() -> index.applyBlock(block));
+        } else {
+            // No request reads the index before its first proof.
+            index.applyBlock(block);
+        }
+    }
+
+    @Override
+    public void onBatchEnd(long[] provenNanos) {
+        long[] batchProofs = provenNanos.clone();
+        // After a failover, the batch may bring older rows, so the earlier proofs must not cover its entries.
+        boolean isLowered = false;
+        for (long[] earlier : proofs) {
+            isLowered |= lowerProofs(earlier, batchProofs);
+        }
+        if (isLowered && index.isLoaded()) {
+            index.applyProofs(proofs.getFirst());
+        }
+        proofs.add(batchProofs);
+        runDelayed(() -> {
+            if (index.isLoaded()) {
+                proofs.removeFirst();
+            }
+            index.applyProofs(batchProofs);
+        });
+    }
+
+    /** Returns whether any of {@code target} was later than its limit. With another shard count, every limit applies. */
+    private static boolean lowerProofs(long[] target, long[] limits) {
+        boolean isLowered = false;
+        for (int shard = 0; shard < target.length; shard++) {
+            for (int limit = 0; limit < limits.length; limit++) {
+                if ((limit == shard || limits.length != target.length) && limits[limit] - target[shard] < 0) {
+                    target[shard] = limits[limit];
+                    isLowered = true;
+                }
+            }
+        }
+        return isLowered;
+    }
+
+    /** Timers that are due together may run in any order, so each takes the oldest step. */
+    private void runDelayed(Runnable step) {
+        delayedSteps.add(step);
+        scheduler.schedule(DELAY_NANOS, () -> delayedSteps.remove().run());
+    }
+}
