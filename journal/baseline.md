@@ -1,7 +1,11 @@
 # Baseline
 
-Commit `9f0ee750bfdb` is the first on which `bin/trimfan bench run workloads/wanderpost.json` was seen to pass. Later versions
-are measured against it.
+Resident rows, and the work towards the full size, are measured against commit `6331c605`. It is the last with the mirrors of the leaves' caches in a
+release, and [where the time goes](where-the-time-goes.md) has its figures.
+
+## Commit `9f0ee750bfdb`
+
+This is the first commit on which `bin/trimfan bench run workloads/wanderpost.json` was seen to pass. Versions up to `6331c605` were measured against it.
 
 Three runs on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC, family 25) and Valkey, at 400 requests per second:
 
