@@ -40,6 +40,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-resident</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -57,7 +63,7 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${leaf.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
-              <includes><include>**/CompiledModelTest.java</include><include>**/CompiledProgramTest.java</include></includes>
+              <includes><include>**/CompiledModelTest.java</include><include>**/ResidentScoringTest.java</include><include>**/CompiledProgramTest.java</include></includes>
               <reportNameSuffix>256-bit-vectors</reportNameSuffix>
             </configuration>
           </execution>
@@ -66,7 +72,7 @@
             <goals><goal>test</goal></goals>
             <configuration>
               <argLine>${leaf.options} -XX:MaxVectorSize=16</argLine>
-              <includes><include>**/CompiledModelTest.java</include><include>**/CompiledProgramTest.java</include></includes>
+              <includes><include>**/CompiledModelTest.java</include><include>**/ResidentScoringTest.java</include><include>**/CompiledProgramTest.java</include></includes>
               <reportNameSuffix>128-bit-vectors</reportNameSuffix>
             </configuration>
           </execution>

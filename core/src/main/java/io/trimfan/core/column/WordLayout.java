@@ -2,21 +2,17 @@ package io.trimfan.core.column;
 
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.INT;
-import static io.trimfan.core.NativeMemory.boundAddress;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import java.lang.foreign.MemorySegment;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The location of each candidate and pair element in a block of a {@link WordBatch}. A block is a sequence of word columns, each
  * with one 32-bit word of every row. Narrow elements may share a word. A nullable element has the high bits of its own word,
- * whose other bits are 0, or that word is {@link #NULL_WORD}. The words after a block's last row are arbitrary.
+ * whose other bits are 0. The words after a block's last row are arbitrary.
  */
 public final class WordLayout {
     public static final int ROW_COUNT = 64;
@@ -25,21 +21,23 @@ public final class WordLayout {
     /** Greater than the word of every nullable element, because floats are finite. */
     public static final int NULL_WORD = Integer.MAX_VALUE;
 
-    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
-
     private final Feature[] features;
+
+    /** By feature index, the offset in a block of the column that {@code offsets} start from. */
+    private final int[] columnOffsets;
 
     // By feature index, in bytes, as if a row's words were contiguous.
     private final int[] offsets;
     private final int[] elementStrides;
-    private int columnCount;
+    private int blockSize;
 
     /** Starts a layout whose first {@code packedColumnCount} columns, at least 1, are for {@link #setPackedOffset}. */
     public WordLayout(Signature signature, int packedColumnCount) {
         features = signature.getFeatures().toArray(Feature[]::new);
         offsets = new int[features.length];
         elementStrides = new int[features.length];
-        columnCount = packedColumnCount;
+        columnOffsets = new int[features.length];
+        blockSize = packedColumnCount * COLUMN_SIZE;
     }
 
     public static boolean supportsSignature(Signature signature) {
@@ -79,46 +77,50 @@ public final class WordLayout {
         return word ^ ((word >> (Integer.SIZE - 1)) & orderMask);
     }
 
-    public static void fillWithNulls(long address, int columnCount) {
-        IntVector nulls = IntVector.broadcast(INTS, NULL_WORD);
-        long end = address + (long) columnCount * COLUMN_SIZE;
-        for (long column = address; column != end; column += COLUMN_SIZE) {
-            for (int offset = 0; offset < COLUMN_SIZE; offset += INTS.vectorByteSize()) {
-                nulls.intoMemorySegment(ALL, boundAddress(column) + offset, LITTLE_ENDIAN);
-            }
-        }
+    /** Appends {@code size} bytes, a multiple of a cache line, for the caller to use. Returns their offset in a block. */
+    public int addBytes(long size) {
+        int offset = blockSize;
+        blockSize = Math.toIntExact(blockSize + size);
+        return offset;
     }
 
-    /** Appends columns for {@link #setPackedOffset}, and returns the offset in a row of the first. */
-    public int addPackedColumns(int count) {
-        columnCount += count;
-        return (columnCount - count) * Integer.BYTES;
-    }
-
-    /** Locates a non-nullable feature whose elements are contiguous from byte {@code offset} of a row. */
+    /** Locates a non-nullable feature whose elements are contiguous from byte {@code offset} of the words of a row. */
     public void setPackedOffset(int featureIndex, int offset) {
+        setPackedOffset(featureIndex, 0, offset);
+    }
+
+    /** Equals the other overload for consecutive columns from {@code columnOffset} of a block. */
+    public void setPackedOffset(int featureIndex, int columnOffset, int offset) {
+        columnOffsets[featureIndex] = columnOffset;
         offsets[featureIndex] = offset;
         elementStrides[featureIndex] = getByteWidth(featureIndex);
     }
 
+    /** Locates a feature that has one column per element, from {@code columnOffset} of a block. */
+    public void setColumnOffset(int featureIndex, int columnOffset) {
+        columnOffsets[featureIndex] = columnOffset;
+        offsets[featureIndex] = Integer.BYTES - getByteWidth(featureIndex);
+        elementStrides[featureIndex] = Integer.BYTES;
+    }
+
     /** Appends one column for each element of a feature. */
     public void addColumns(int featureIndex) {
-        offsets[featureIndex] = (columnCount + 1) * Integer.BYTES - getByteWidth(featureIndex);
-        elementStrides[featureIndex] = Integer.BYTES;
-        columnCount += features[featureIndex].getElementCount();
+        setColumnOffset(featureIndex, addBytes((long) features[featureIndex].getElementCount() * COLUMN_SIZE));
     }
 
     public long getBlockSize() {
-        return (long) columnCount * COLUMN_SIZE;
+        return blockSize;
     }
 
-    /** Returns the offset in a row of the element's last byte, for {@link #getColumnOffset} and {@link #getShift}. */
+    /** Returns the offset in a block of the last byte of row 0's element, for {@link #getColumnOffset} and {@link #getShift}. */
     public int locateElement(int featureIndex, int elementIndex) {
-        return offsets[featureIndex] + elementIndex * elementStrides[featureIndex] + getByteWidth(featureIndex) - 1;
+        int offset =
+                offsets[featureIndex] + elementIndex * elementStrides[featureIndex] + getByteWidth(featureIndex) - 1;
+        return columnOffsets[featureIndex] + offset / Integer.BYTES * COLUMN_SIZE + offset % Integer.BYTES;
     }
 
     public static long getColumnOffset(int location) {
-        return (long) (location >>> 2) * COLUMN_SIZE;
+        return location & -Integer.BYTES;
     }
 
     /** Returns the left shift that moves the element at {@code location} to the high bits of its word. */
@@ -126,7 +128,7 @@ public final class WordLayout {
         return (~location & (Integer.BYTES - 1)) * Byte.SIZE;
     }
 
-    /** Copies a feature from {@code tile} to the columns that {@link #addColumns} gave it in the block at {@code block}. */
+    /** Copies the values of a feature from {@code tile} to the columns that {@link #addColumns} gave it in the block at {@code block}. */
     public void copyColumns(ColumnTile tile, int featureIndex, long block, boolean ordered) {
         Feature feature = features[featureIndex];
         int width = getByteWidth(featureIndex);
@@ -138,7 +140,6 @@ public final class WordLayout {
                 MemorySegment.copy(ALL, source, ALL, column, COLUMN_SIZE);
                 continue;
             }
-            fillWithNulls(column, 1);
             for (long rows = tile.getPresenceWord(featureIndex, 0); rows != 0; rows &= rows - 1, source += width) {
                 int word = encodeWord(ALL.get(INT, source), getPaddingBitCount(width), orderMask);
                 ALL.set(INT, column + (long) Long.numberOfTrailingZeros(rows) * Integer.BYTES, word);

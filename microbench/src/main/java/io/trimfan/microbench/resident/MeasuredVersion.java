@@ -33,9 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** One model version on loaded tables. Its frames cycle through 64 users, and are copied as a socket read would. */
+/** One model version on loaded tables. Its frames cycle through a few users, and are copied as a socket read would. */
 final class MeasuredVersion {
     private static final int USER_COUNT = 64;
+    private static final int PLAIN_USER_COUNT = 8;
     private static final int CHECKED_USER_COUNT = 4;
     private static final int INLINE_INTERVAL = 15;
 
@@ -79,8 +80,11 @@ final class MeasuredVersion {
             requests.add(new Request(
                     SampleRow.buildPayload(signature, rows),
                     SampleRow.buildPayload(signature, partlyInline),
-                    PayloadBuilder.buildSegment(
-                            signature, rows.stream().map(SampleRow::values).toList())));
+                    user >= PLAIN_USER_COUNT
+                            ? requests.get(user % PLAIN_USER_COUNT).plain
+                            : PayloadBuilder.buildSegment(
+                                    signature,
+                                    rows.stream().map(SampleRow::values).toList())));
             if (user < CHECKED_USER_COUNT) {
                 checkScores(model, rows, user, firstFrame);
             }

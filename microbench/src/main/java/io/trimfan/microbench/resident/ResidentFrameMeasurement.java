@@ -40,7 +40,10 @@ import java.util.stream.Stream;
 public final class ResidentFrameMeasurement {
     private static final int FRAME_COUNT = 3_000;
 
-    /** The cases take turns. The first round is not recorded. */
+    /** The cases take turns, so that they share the machine's changes of speed. */
+    private static final int TURN_FRAME_COUNT = 250;
+
+    /** The first round of frames is not recorded. */
     private static final int ROUND_COUNT = Integer.getInteger("rounds", 4);
 
     private static final List<String> CASES = List.of(
@@ -61,7 +64,7 @@ public final class ResidentFrameMeasurement {
         Dataset dataset = new Dataset(workload);
         data = new SampleData(dataset);
         models = new ModelGenerator(dataset);
-        RequestGenerator requests = new RequestGenerator(workload);
+        RequestGenerator requests = new RequestGenerator(workload, 0);
         SplittableRandom random = new SplittableRandom(1);
         Arrays.setAll(
                 popularFrames,
@@ -130,10 +133,11 @@ public final class ResidentFrameMeasurement {
 
     private static double[] measureCases(List<IntToLongFunction> cases) {
         long[][] nanos = new long[cases.size()][ROUND_COUNT * FRAME_COUNT];
-        for (int round = 0; round < ROUND_COUNT; round++) {
+        int frame = 0;
+        for (int firstSample = 0; firstSample < ROUND_COUNT * FRAME_COUNT; firstSample += TURN_FRAME_COUNT) {
             for (int index = 0; index < cases.size(); index++) {
-                for (int frame = 0; frame < FRAME_COUNT; frame++) {
-                    nanos[index][round * FRAME_COUNT + frame] = cases.get(index).applyAsLong(frame);
+                for (int sample = firstSample; sample < firstSample + TURN_FRAME_COUNT; sample++) {
+                    nanos[index][sample] = cases.get(index).applyAsLong(frame++ % FRAME_COUNT);
                 }
             }
         }

@@ -157,11 +157,13 @@ public final class CompiledModel {
                 Variant variant = new Variant(() -> new ScanTreeScorer(ensemble, trees), warmUp);
                 // Fewer rows than that reach only a small part of a tree.
                 int minRowCount = trees.maxLeafCount / 2;
-                yield WordLayout.supportsSignature(ensemble.getSignature())
-                                && WordTreeScorer.supportsEnsemble(ensemble, trees)
-                        ? variant.withWordScorer(
-                                () -> new WordTreeScorer(ensemble, trees), minRowCount, WarmUp.WORD_TREES)
-                        : variant;
+                if (!WordLayout.supportsSignature(ensemble.getSignature())
+                        || !MaskTrees.supportsEnsemble(ensemble, trees)) {
+                    yield variant;
+                }
+                MaskTrees maskTrees = new MaskTrees(trees);
+                yield variant.withWordScorer(
+                        () -> new WordTreeScorer(ensemble, maskTrees), minRowCount, WarmUp.WORD_TREES);
             }
             case INDEX -> {
                 IndexTrees trees = new IndexTrees(ensemble);

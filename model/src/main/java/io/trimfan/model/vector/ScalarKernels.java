@@ -3,6 +3,7 @@ package io.trimfan.model.vector;
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.FLOAT;
 import static io.trimfan.core.NativeMemory.LONG;
+import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.column.ColumnTile;
@@ -55,7 +56,7 @@ final class ScalarKernels {
             if (row % Long.SIZE == 0) {
                 presence = tile.getPresenceWord(featureIndex, row / Long.SIZE);
             }
-            long sumAddress = sums + (long) row * Float.BYTES;
+            long sumAddress = boundAddress(sums + (long) row * Float.BYTES);
             float sum = ALL.get(FLOAT, sumAddress);
             if ((presence & (1L << row)) == 0) {
                 sum += term.nullValue;

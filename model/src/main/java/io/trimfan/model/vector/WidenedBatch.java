@@ -56,12 +56,16 @@ final class WidenedBatch implements WordBatch {
     }
 
     @Override
-    public long loadWords(int firstRow, boolean ordered) {
+    public long prepareBlock() {
+        return block.address();
+    }
+
+    @Override
+    public void loadWords(int firstRow, boolean ordered) {
         tile = source.loadTile(firstRow, WordLayout.ROW_COUNT);
         for (int featureIndex : featureIndexes) {
             layout.copyColumns(tile, featureIndex, block.address(), ordered);
         }
-        return block.address();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.trimfan.model.vector;
 
 import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.INT;
+import static io.trimfan.core.NativeMemory.LONG;
 import static io.trimfan.core.NativeMemory.boundAddress;
 import static io.trimfan.core.column.WordLayout.COLUMN_SIZE;
 import static io.trimfan.core.column.WordLayout.getColumnOffset;
@@ -8,9 +10,11 @@ import static io.trimfan.core.column.WordLayout.getShift;
 import static io.trimfan.model.vector.Species.FLOATS;
 import static io.trimfan.model.vector.Species.INTS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.AND;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2F;
+import static jdk.incubator.vector.VectorOperators.LEADING_ZEROS_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
@@ -23,73 +27,112 @@ import jdk.incubator.vector.IntVector;
  * {@code maxWord} as null. The loops share no helper method, because C2 allocates the vectors of one that it does not inline.
  */
 final class WordKernels {
-    // The opcodes of addTrees, a stack machine whose values are columns of leaf values. A selection takes its high
-    // operand in the rows where element + addend > bound, with the element in the high bits of an int.
+    private static final long VECTOR_SIZE = Species.BIT_SIZE / Byte.SIZE;
 
-    /** Pushes a selection between two constants. */
-    static final int SELECT_LEAVES = 0;
+    /** The bytes of a column that one call covers: four vectors, whose state stays in registers. */
+    static final int STRIP_SIZE = 4 * (int) VECTOR_SIZE;
 
-    /** Selects between the top of the stack and the high constant. */
-    static final int SELECT_SUBTREE_OR_LEAF = 1;
+    // A split of addTrees: int32 offset of its column, and the fields of a MaskTrees.RowSplit.
+    static final int ADDEND_OFFSET = 4;
+    static final int BOUND_OFFSET = 8;
+    static final int KEPT_LEAVES_OFFSET = 12;
+    static final int SPLIT_SIZE = 16;
 
-    /** Pops the high operand, and selects between the new top of the stack and it. */
-    static final int SELECT_SUBTREES = 2;
-
-    /** Pops a column, and adds it to the sums. */
-    static final int ADD_TREE = 3;
-
-    // The indexes of an instruction's fields after its opcode.
-    static final int LOCATION = 1;
-    static final int ADDEND = 2;
-    static final int BOUND = 3;
-    static final int LOW_BITS = 4;
-    static final int HIGH_BITS = 5;
-    static final int INSTRUCTION_LENGTH = 6;
-
-    private static final int VECTOR_SIZE = Species.BIT_SIZE / Byte.SIZE;
+    // A subtree: int32 offset of the end of its splits, int32 reachable leaves, int64 address of the leaves' values.
+    static final int REACHABLE_LEAVES_OFFSET = 4;
+    static final int LEAF_VALUES_OFFSET = 8;
+    static final int SUBTREE_SIZE = 16;
 
     private WordKernels() {}
 
+    /** A null must be its column's null value. With {@code resetsColumns}, every word becomes that after it has been read. */
     static void addFloat32(
-            long block, int[] locations, LinearColumns columns, int from, int to, int maxWord, long sums) {
-        IntVector maxWords = IntVector.broadcast(INTS, maxWord);
+            long strip, int[] locations, LinearColumns columns, int from, int to, boolean resetsColumns, long sums) {
+        float[] weights = columns.weights;
+        float[] nullValues = columns.nullValues;
+        long target = boundAddress(sums);
+        FloatVector sum0 = FloatVector.fromMemorySegment(FLOATS, ALL, target, LITTLE_ENDIAN);
+        FloatVector sum1 = FloatVector.fromMemorySegment(FLOATS, ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sum2 = FloatVector.fromMemorySegment(FLOATS, ALL, target + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sum3 = FloatVector.fromMemorySegment(FLOATS, ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
         for (int column = from; column != to; column++) {
-            FloatVector weight = FloatVector.broadcast(FLOATS, columns.weights[column]);
-            FloatVector nullValue = FloatVector.broadcast(FLOATS, columns.nullValues[column]);
-            long address = boundAddress(block + getColumnOffset(locations[column]));
-            for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
-                long sum = boundAddress(sums) + offset;
-                IntVector words = IntVector.fromMemorySegment(INTS, ALL, address + offset, LITTLE_ENDIAN);
-                words.reinterpretAsFloats()
-                        .blend(nullValue, words.compare(GT, maxWords).cast(FLOATS))
-                        .mul(weight)
-                        .add(FloatVector.fromMemorySegment(FLOATS, ALL, sum, LITTLE_ENDIAN))
-                        .intoMemorySegment(ALL, sum, LITTLE_ENDIAN);
+            FloatVector weight = FloatVector.broadcast(FLOATS, weights[column]);
+            long address = boundAddress(strip + getColumnOffset(locations[column]));
+            sum0 = FloatVector.fromMemorySegment(FLOATS, ALL, address, LITTLE_ENDIAN)
+                    .mul(weight)
+                    .add(sum0);
+            sum1 = FloatVector.fromMemorySegment(FLOATS, ALL, address + VECTOR_SIZE, LITTLE_ENDIAN)
+                    .mul(weight)
+                    .add(sum1);
+            sum2 = FloatVector.fromMemorySegment(FLOATS, ALL, address + 2 * VECTOR_SIZE, LITTLE_ENDIAN)
+                    .mul(weight)
+                    .add(sum2);
+            sum3 = FloatVector.fromMemorySegment(FLOATS, ALL, address + 3 * VECTOR_SIZE, LITTLE_ENDIAN)
+                    .mul(weight)
+                    .add(sum3);
+            if (resetsColumns) {
+                FloatVector nullValue = FloatVector.broadcast(FLOATS, nullValues[column]);
+                nullValue.intoMemorySegment(ALL, address, LITTLE_ENDIAN);
+                nullValue.intoMemorySegment(ALL, address + VECTOR_SIZE, LITTLE_ENDIAN);
+                nullValue.intoMemorySegment(ALL, address + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+                nullValue.intoMemorySegment(ALL, address + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
             }
         }
+        sum0.intoMemorySegment(ALL, target, LITTLE_ENDIAN);
+        sum1.intoMemorySegment(ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
+        sum2.intoMemorySegment(ALL, target + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+        sum3.intoMemorySegment(ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
     }
 
     static void addIntegers(
-            long block, int[] locations, LinearColumns columns, int from, int to, int maxWord, long sums) {
+            long strip, int[] locations, LinearColumns columns, int from, int to, int maxWord, long sums) {
         int paddingBitCount = WordLayout.getPaddingBitCount(columns.terms[from].type.getByteWidth());
         IntVector maxWords = IntVector.broadcast(INTS, maxWord);
+        float[] weights = columns.weights;
+        float[] nullValues = columns.nullValues;
+        long target = boundAddress(sums);
+        FloatVector sum0 = FloatVector.fromMemorySegment(FLOATS, ALL, target, LITTLE_ENDIAN);
+        FloatVector sum1 = FloatVector.fromMemorySegment(FLOATS, ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sum2 = FloatVector.fromMemorySegment(FLOATS, ALL, target + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sum3 = FloatVector.fromMemorySegment(FLOATS, ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
         for (int column = from; column != to; column++) {
-            FloatVector weight = FloatVector.broadcast(FLOATS, columns.weights[column]);
-            FloatVector nullValue = FloatVector.broadcast(FLOATS, columns.nullValues[column]);
-            long address = boundAddress(block + getColumnOffset(locations[column]));
+            FloatVector weight = FloatVector.broadcast(FLOATS, weights[column]);
+            FloatVector nullValue = FloatVector.broadcast(FLOATS, nullValues[column]);
+            long address = boundAddress(strip + getColumnOffset(locations[column]));
             int shift = getShift(locations[column]);
-            for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
-                long sum = boundAddress(sums) + offset;
-                IntVector words = IntVector.fromMemorySegment(INTS, ALL, address + offset, LITTLE_ENDIAN);
-                ((FloatVector) words.lanewise(LSHL, shift)
-                                .lanewise(ASHR, paddingBitCount)
-                                .convert(I2F, 0))
-                        .blend(nullValue, words.compare(GT, maxWords).cast(FLOATS))
-                        .mul(weight)
-                        .add(FloatVector.fromMemorySegment(FLOATS, ALL, sum, LITTLE_ENDIAN))
-                        .intoMemorySegment(ALL, sum, LITTLE_ENDIAN);
-            }
+            IntVector words0 = IntVector.fromMemorySegment(INTS, ALL, address, LITTLE_ENDIAN);
+            IntVector words1 = IntVector.fromMemorySegment(INTS, ALL, address + VECTOR_SIZE, LITTLE_ENDIAN);
+            IntVector words2 = IntVector.fromMemorySegment(INTS, ALL, address + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+            IntVector words3 = IntVector.fromMemorySegment(INTS, ALL, address + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
+            sum0 = ((FloatVector) words0.lanewise(LSHL, shift)
+                            .lanewise(ASHR, paddingBitCount)
+                            .convert(I2F, 0))
+                    .blend(nullValue, words0.compare(GT, maxWords).cast(FLOATS))
+                    .mul(weight)
+                    .add(sum0);
+            sum1 = ((FloatVector) words1.lanewise(LSHL, shift)
+                            .lanewise(ASHR, paddingBitCount)
+                            .convert(I2F, 0))
+                    .blend(nullValue, words1.compare(GT, maxWords).cast(FLOATS))
+                    .mul(weight)
+                    .add(sum1);
+            sum2 = ((FloatVector) words2.lanewise(LSHL, shift)
+                            .lanewise(ASHR, paddingBitCount)
+                            .convert(I2F, 0))
+                    .blend(nullValue, words2.compare(GT, maxWords).cast(FLOATS))
+                    .mul(weight)
+                    .add(sum2);
+            sum3 = ((FloatVector) words3.lanewise(LSHL, shift)
+                            .lanewise(ASHR, paddingBitCount)
+                            .convert(I2F, 0))
+                    .blend(nullValue, words3.compare(GT, maxWords).cast(FLOATS))
+                    .mul(weight)
+                    .add(sum3);
         }
+        sum0.intoMemorySegment(ALL, target, LITTLE_ENDIAN);
+        sum1.intoMemorySegment(ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
+        sum2.intoMemorySegment(ALL, target + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+        sum3.intoMemorySegment(ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
     }
 
     static void addFloat16(
@@ -100,7 +143,7 @@ final class WordKernels {
             FloatVector nullValue = FloatVector.broadcast(FLOATS, columns.nullValues[column]);
             long address = boundAddress(block + getColumnOffset(locations[column]));
             int shift = getShift(locations[column]);
-            for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
+            for (int offset = 0; offset < COLUMN_SIZE; offset += (int) VECTOR_SIZE) {
                 long sum = boundAddress(sums) + offset;
                 IntVector words = IntVector.fromMemorySegment(INTS, ALL, address + offset, LITTLE_ENDIAN);
                 IntVector bits = words.lanewise(LSHL, shift);
@@ -121,52 +164,71 @@ final class WordKernels {
         }
     }
 
-    /** Runs the first {@code length} ints of {@code program}. */
-    static void addTrees(long block, int[] program, int length, long stack, long sums) {
-        long top = stack - COLUMN_SIZE;
-        for (int index = 0; index != length; index += INSTRUCTION_LENGTH) {
-            IntVector high = IntVector.broadcast(INTS, program[index + HIGH_BITS]);
-            int opcode = program[index];
-            long column = boundAddress(block + getColumnOffset(program[index + LOCATION]));
-            int shift = getShift(program[index + LOCATION]);
-            IntVector addend = IntVector.broadcast(INTS, program[index + ADDEND]);
-            IntVector bound = IntVector.broadcast(INTS, program[index + BOUND]);
-            if (opcode == SELECT_LEAVES) {
-                top += COLUMN_SIZE;
-                IntVector low = IntVector.broadcast(INTS, program[index + LOW_BITS]);
-                for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
-                    long target = boundAddress(top) + offset;
-                    IntVector words = IntVector.fromMemorySegment(INTS, ALL, column + offset, LITTLE_ENDIAN);
-                    low.blend(high, words.lanewise(LSHL, shift).add(addend).compare(GT, bound))
-                            .intoMemorySegment(ALL, target, LITTLE_ENDIAN);
+    /** Adds the leaf values of the subtrees from {@code firstSubtree}. {@code scratch} has {@link #STRIP_SIZE} bytes. */
+    static void addTrees(long strip, long splits, long firstSubtree, long subtreeEnd, long scratch, long sums) {
+        long columns = boundAddress(strip);
+        long masks = boundAddress(scratch);
+        long nextSplit = splits;
+        for (long nextSubtree = firstSubtree; nextSubtree != subtreeEnd; nextSubtree += SUBTREE_SIZE) {
+            long subtree = boundAddress(nextSubtree);
+            IntVector leaves0 = IntVector.broadcast(INTS, ALL.get(INT, subtree + REACHABLE_LEAVES_OFFSET));
+            IntVector leaves1 = leaves0;
+            IntVector leaves2 = leaves0;
+            IntVector leaves3 = leaves0;
+            for (long end = splits + ALL.get(INT, subtree); nextSplit != end; nextSplit += SPLIT_SIZE) {
+                long split = boundAddress(nextSplit);
+                long column = columns + Integer.toUnsignedLong(ALL.get(INT, split));
+                IntVector addend = IntVector.broadcast(INTS, ALL.get(INT, split + ADDEND_OFFSET));
+                IntVector bound = IntVector.broadcast(INTS, ALL.get(INT, split + BOUND_OFFSET));
+                IntVector kept = IntVector.broadcast(INTS, ALL.get(INT, split + KEPT_LEAVES_OFFSET));
+                leaves0 = leaves0.lanewise(
+                        AND,
+                        kept,
+                        IntVector.fromMemorySegment(INTS, ALL, column, LITTLE_ENDIAN)
+                                .add(addend)
+                                .compare(GT, bound));
+                leaves1 = leaves1.lanewise(
+                        AND,
+                        kept,
+                        IntVector.fromMemorySegment(INTS, ALL, column + VECTOR_SIZE, LITTLE_ENDIAN)
+                                .add(addend)
+                                .compare(GT, bound));
+                leaves2 = leaves2.lanewise(
+                        AND,
+                        kept,
+                        IntVector.fromMemorySegment(INTS, ALL, column + 2 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                .add(addend)
+                                .compare(GT, bound));
+                leaves3 = leaves3.lanewise(
+                        AND,
+                        kept,
+                        IntVector.fromMemorySegment(INTS, ALL, column + 3 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                .add(addend)
+                                .compare(GT, bound));
+            }
+            leaves0.intoMemorySegment(ALL, masks, LITTLE_ENDIAN);
+            leaves1.intoMemorySegment(ALL, masks + VECTOR_SIZE, LITTLE_ENDIAN);
+            leaves2.intoMemorySegment(ALL, masks + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+            leaves3.intoMemorySegment(ALL, masks + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
+
+            long values = boundAddress(ALL.get(LONG, subtree + LEAF_VALUES_OFFSET));
+            for (int offset = 0; offset < STRIP_SIZE; offset += (int) VECTOR_SIZE) {
+                IntVector leaf = IntVector.fromMemorySegment(INTS, ALL, masks + offset, LITTLE_ENDIAN)
+                        .lanewise(LEADING_ZEROS_COUNT);
+                IntVector value = leaf.selectFrom(
+                        IntVector.fromMemorySegment(INTS, ALL, values, LITTLE_ENDIAN),
+                        IntVector.fromMemorySegment(INTS, ALL, values + VECTOR_SIZE, LITTLE_ENDIAN));
+                if (MaskTrees.LEAF_TABLE_SIZE > 2 * VECTOR_SIZE) {
+                    value = value.blend(
+                            leaf.selectFrom(
+                                    IntVector.fromMemorySegment(INTS, ALL, values + 2 * VECTOR_SIZE, LITTLE_ENDIAN),
+                                    IntVector.fromMemorySegment(INTS, ALL, values + 3 * VECTOR_SIZE, LITTLE_ENDIAN)),
+                            leaf.compare(GT, 2 * Species.INT_LANE_COUNT - 1));
                 }
-            } else if (opcode == SELECT_SUBTREES) {
-                top -= COLUMN_SIZE;
-                for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
-                    long target = boundAddress(top) + offset;
-                    IntVector words = IntVector.fromMemorySegment(INTS, ALL, column + offset, LITTLE_ENDIAN);
-                    IntVector.fromMemorySegment(INTS, ALL, target, LITTLE_ENDIAN)
-                            .blend(
-                                    IntVector.fromMemorySegment(INTS, ALL, target + COLUMN_SIZE, LITTLE_ENDIAN),
-                                    words.lanewise(LSHL, shift).add(addend).compare(GT, bound))
-                            .intoMemorySegment(ALL, target, LITTLE_ENDIAN);
-                }
-            } else if (opcode == SELECT_SUBTREE_OR_LEAF) {
-                for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
-                    long target = boundAddress(top) + offset;
-                    IntVector words = IntVector.fromMemorySegment(INTS, ALL, column + offset, LITTLE_ENDIAN);
-                    IntVector.fromMemorySegment(INTS, ALL, target, LITTLE_ENDIAN)
-                            .blend(high, words.lanewise(LSHL, shift).add(addend).compare(GT, bound))
-                            .intoMemorySegment(ALL, target, LITTLE_ENDIAN);
-                }
-            } else {
-                for (int offset = 0; offset < COLUMN_SIZE; offset += VECTOR_SIZE) {
-                    long sum = boundAddress(sums) + offset;
-                    FloatVector.fromMemorySegment(FLOATS, ALL, sum, LITTLE_ENDIAN)
-                            .add(FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(top) + offset, LITTLE_ENDIAN))
-                            .intoMemorySegment(ALL, sum, LITTLE_ENDIAN);
-                }
-                top -= COLUMN_SIZE;
+                long sum = boundAddress(sums) + offset;
+                value.reinterpretAsFloats()
+                        .add(FloatVector.fromMemorySegment(FLOATS, ALL, sum, LITTLE_ENDIAN))
+                        .intoMemorySegment(ALL, sum, LITTLE_ENDIAN);
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.trimfan.model.vector;
 
 import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.NullColumns;
 import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.ValueType;
@@ -13,6 +14,11 @@ final class WordLinearScorer extends WordScorer {
     private final float bias;
     private final int[] locations;
 
+    /** The nullable float32 columns, which their kernel resets, and the other nullable ones. */
+    private final NullColumns floatColumns;
+
+    private final NullColumns narrowColumns;
+
     /** The end of each run of columns that are equal in type and nullability. */
     private final int[] runEnds;
 
@@ -21,6 +27,8 @@ final class WordLinearScorer extends WordScorer {
         this.columns = columns;
         this.bias = bias;
         locations = new int[columns.weights.length];
+        floatColumns = new NullColumns(locations.length);
+        narrowColumns = new NullColumns(locations.length);
         runEnds = IntStream.rangeClosed(1, locations.length)
                 .filter(end -> end == columns.weights.length
                         || columns.types[end] != columns.types[end - 1]
@@ -30,9 +38,24 @@ final class WordLinearScorer extends WordScorer {
 
     @Override
     void locateInputs(WordLayout layout) {
+        floatColumns.clear();
+        narrowColumns.clear();
         for (int column = 0; column < locations.length; column++) {
             locations[column] = layout.locateElement(columns.featureIndexes[column], columns.elementIndexes[column]);
+            if (columns.terms[column].nullable && columns.types[column] == ValueType.FLOAT32) {
+                floatColumns.addColumn(locations[column], Float.floatToRawIntBits(columns.nullValues[column]));
+            } else if (columns.terms[column].nullable && columns.types[column] != null) {
+                narrowColumns.addColumn(locations[column], WordLayout.NULL_WORD);
+            }
         }
+    }
+
+    @Override
+    void resetBlock(long block, boolean isFirstLoad) {
+        if (isFirstLoad) {
+            floatColumns.fillColumns(block);
+        }
+        narrowColumns.fillColumns(block);
     }
 
     @Override
@@ -56,12 +79,17 @@ final class WordLinearScorer extends WordScorer {
             for (int column = from; column < to; column++) {
                 ScalarKernels.addLists(tile, columns.terms[column], sums);
             }
-        } else if (type == ValueType.FLOAT32) {
-            WordKernels.addFloat32(block, locations, columns, from, to, maxWord, sums);
         } else if (type == ValueType.FLOAT16) {
             WordKernels.addFloat16(block, locations, columns, from, to, maxWord, sums);
         } else {
-            WordKernels.addIntegers(block, locations, columns, from, to, maxWord, sums);
+            for (int strip = 0; strip < tile.getRowCount() * Integer.BYTES; strip += WordKernels.STRIP_SIZE) {
+                if (type == ValueType.FLOAT32) {
+                    WordKernels.addFloat32(
+                            block + strip, locations, columns, from, to, columns.terms[from].nullable, sums + strip);
+                } else {
+                    WordKernels.addIntegers(block + strip, locations, columns, from, to, maxWord, sums + strip);
+                }
+            }
         }
     }
 }

@@ -26,6 +26,9 @@ abstract sealed class WordScorer permits WordLinearScorer, WordTreeScorer {
     /** Reads the user and context features of a batch, and returns the initial sum of each row. */
     abstract float startBatch(ColumnTile tile);
 
+    /** Makes null the words of the nullable columns that this scorer reads. Unless {@code isFirstLoad}, a whole block has just been added. */
+    abstract void resetBlock(long block, boolean isFirstLoad);
+
     abstract void addBlock(long block, ColumnTile tile, long sums);
 
     final void scoreBatch(WordBatch batch, float[] scores) {
@@ -33,9 +36,11 @@ abstract sealed class WordScorer permits WordLinearScorer, WordTreeScorer {
             layout = batch.getWordLayout();
             locateInputs(layout);
         }
+        long block = batch.prepareBlock();
         float initialSum = 0;
         for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += WordLayout.ROW_COUNT) {
-            long block = batch.loadWords(firstRow, ordered);
+            resetBlock(block, firstRow == 0);
+            batch.loadWords(firstRow, ordered);
             ColumnTile tile = batch.getTile();
             if (firstRow == 0) {
                 initialSum = startBatch(tile);

@@ -34,7 +34,7 @@ final class RandomModels {
     private final SplittableRandom random;
     private final List<TreeInput> inputs = new ArrayList<>();
     private Precision precision;
-    private boolean hasCategoricalSplits = true;
+    private boolean hasCategoricalRowSplits = true;
 
     RandomModels(Signature signature, List<Map<String, FeatureValue>> sampleRows, long seed) {
         this.signature = signature;
@@ -73,8 +73,9 @@ final class RandomModels {
     /** Restricts ensembles to those that {@link WordTreeScorer} supports. */
     void useOnlyFloat32NumericSplits() {
         precision = Precision.FLOAT32;
-        hasCategoricalSplits = false;
-        inputs.removeIf(input -> input.encoding() != InputEncoding.Numeric.IDENTITY
+        hasCategoricalRowSplits = false;
+        inputs.removeIf(input -> (isPerCandidate(input) || input.encoding().equals(CATEGORY_CODES))
+                && input.encoding() != InputEncoding.Numeric.IDENTITY
                 && input.encoding() != InputEncoding.Numeric.FLUSH_TO_ZERO);
     }
 
@@ -138,7 +139,7 @@ final class RandomModels {
 
     private TreeNode generateSplit(TreeNode left, TreeNode right) {
         int inputIndex = random.nextInt(inputs.size());
-        if (random.nextInt(8) > 0 || !hasCategoricalSplits) {
+        if (random.nextInt(8) > 0 || (!hasCategoricalRowSplits && isPerCandidate(inputs.get(inputIndex)))) {
             return new TreeNode.NumericSplit(
                     inputIndex, generateThreshold(inputIndex), random.nextBoolean(), left, right);
         }
@@ -148,6 +149,10 @@ final class RandomModels {
                 .build();
         double minValue = random.nextBoolean() ? 0 : Math.nextUp(-1.0);
         return new TreeNode.CategoricalSplit(inputIndex, categories, minValue, random.nextBoolean(), left, right);
+    }
+
+    private boolean isPerCandidate(TreeInput input) {
+        return signature.getFeatures().get(input.featureIndex()).scope().isPerCandidate();
     }
 
     private TreeNode generateLinearLeaf() {

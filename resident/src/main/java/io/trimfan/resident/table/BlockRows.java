@@ -10,4 +10,7 @@ final class BlockRows {
     final long[] cursors = new long[WordLayout.ROW_COUNT];
 
     int rowCount;
+
+    /** The required bytes of the values in the tails so far that the signature does not read from this table. */
+    long unreadBytes;
 }

@@ -1,6 +1,5 @@
 package io.trimfan.resident.table;
 
-import static io.trimfan.resident.table.TranspositionKernels.LANE_COUNT;
 import static io.trimfan.resident.table.TranspositionKernels.VECTOR_SIZE;
 
 import io.trimfan.core.column.ColumnTile;
@@ -26,7 +25,7 @@ final class FixedPart implements RowPart {
     private final int[] vectorOffsets;
 
     /** The offset in a block of the first vector's word columns. The other vectors follow it. */
-    private long wordColumnOffset;
+    private int wordColumnOffset;
 
     /** At least one fixed feature of {@code layout} must be in {@code readFeatures}. */
     FixedPart(RowLayout layout, Set<Feature> readFeatures, ColumnTile tile, ElementTransposer transposer) {
@@ -85,22 +84,16 @@ final class FixedPart implements RowPart {
 
     @Override
     public void assignColumns(WordLayout wordLayout) {
-        wordColumnOffset = wordLayout.getBlockSize();
-        int firstOffset = wordLayout.addPackedColumns(vectorOffsets.length * LANE_COUNT);
+        wordColumnOffset = wordLayout.addBytes((long) vectorOffsets.length * TranspositionKernels.BLOCK_SIZE);
         for (Member member : members) {
             int vector = Arrays.binarySearch(vectorOffsets, member.offset & -VECTOR_SIZE);
             wordLayout.setPackedOffset(
-                    member.featureIndex, firstOffset + vector * VECTOR_SIZE + member.offset % VECTOR_SIZE);
+                    member.featureIndex, wordColumnOffset, vector * VECTOR_SIZE + member.offset % VECTOR_SIZE);
         }
     }
 
     @Override
     public void loadWords(BlockRows block, long words, boolean ordered) {
         transposer.transposeWords(block.rows, block.rowCount, vectorOffsets, words + wordColumnOffset);
-    }
-
-    @Override
-    public long measureUnreadBytes(BlockRows block) {
-        return 0;
     }
 }

@@ -103,17 +103,17 @@ final class ResidentBatch implements WordBatch {
     /** Returns whether all tables have a usable row at each ordinal, with equal keys, which it copies to {@code frame}. */
     boolean findRows(ResidentFrame frame) {
         if (readers.length == 0) {
-            Arrays.fill(frame.ids, 0, getRowCount(), 0);
-            Arrays.fill(frame.revisions, 0, getRowCount(), 0);
+            Arrays.fill(frame.keys.ids, 0, getRowCount(), 0);
+            Arrays.fill(frame.keys.revisions, 0, getRowCount(), 0);
             return frame.getInlineRowCount() == getRowCount();
         }
-        for (int index = 0; index < readers.length; index++) {
-            RowFinder finder = readers[index].getFinder();
-            if (!finder.findRows(frame) || (index > 0 && !finder.matchesKeys(frame))) {
+        if (!readers[0].findRows(frame, frame.keys)) {
+            return false;
+        }
+        for (int index = 1; index < readers.length; index++) {
+            if (!readers[index].findRows(frame, frame.otherKeys)
+                    || !frame.otherKeys.matchesKeys(frame.keys, getRowCount())) {
                 return false;
-            }
-            if (index == 0) {
-                finder.copyKeys(frame);
             }
         }
         return true;
@@ -127,7 +127,11 @@ final class ResidentBatch implements WordBatch {
                 + Math.ceilDiv(presence.countBits(rowCount), Byte.SIZE)
                 + rowCount * fixedBytesPerRow;
         for (TableReader reader : readers) {
-            size += reader.measureTailBytes(rowCount);
+            // Only a scorer that skips rows leaves this to do.
+            for (int row = 0; !reader.hasMeasuredRows(rowCount); row += WordLayout.ROW_COUNT) {
+                buildTile(row, Math.min(WordLayout.ROW_COUNT, rowCount - row), WordLayout.ROW_COUNT);
+            }
+            size += reader.getTailBytes();
         }
         return size;
     }
@@ -159,11 +163,15 @@ final class ResidentBatch implements WordBatch {
     @Override
     public ColumnTile loadTile(int firstRow, int maxRowCount) {
         int capacity = Math.min(maxRowCount, maxRowCapacity);
+        buildTile(firstRow, sharedColumns.loadTile(firstRow, capacity).getRowCount(), capacity);
+        return tile;
+    }
+
+    private void buildTile(int firstRow, int rowCount, int capacity) {
         if (capacity != rowCapacity) {
             assignMemory(scratchAddress, capacity);
         }
         prepareMemory(tileSize, capacity);
-        int rowCount = sharedColumns.loadTile(firstRow, capacity).getRowCount();
         for (RowPart part : parts) {
             part.startTile();
         }
@@ -175,7 +183,6 @@ final class ResidentBatch implements WordBatch {
         for (RowPart part : parts) {
             part.finishTile(rowCount);
         }
-        return tile;
     }
 
     @Override
@@ -184,9 +191,14 @@ final class ResidentBatch implements WordBatch {
     }
 
     @Override
-    public long loadWords(int firstRow, boolean ordered) {
+    public long prepareBlock() {
         prepareMemory(wordOffset + wordLayout.getBlockSize(), WordLayout.ROW_COUNT);
-        long words = scratchAddress + wordOffset;
+        return scratchAddress + wordOffset;
+    }
+
+    @Override
+    public void loadWords(int firstRow, boolean ordered) {
+        long words = prepareBlock();
         int rowCount = sharedColumns.loadTile(firstRow, WordLayout.ROW_COUNT).getRowCount();
         for (TableReader reader : readers) {
             reader.loadWords(firstRow, rowCount, words, ordered);
@@ -194,7 +206,6 @@ final class ResidentBatch implements WordBatch {
         for (int featureIndex : pairFeatures) {
             wordLayout.copyColumns(tile, featureIndex, words, ordered);
         }
-        return words;
     }
 
     @Override

@@ -18,9 +18,10 @@ final class ResidentFrame {
     private int[] ordinals = new int[0];
     private byte[] inlineRows = new byte[0];
 
-    // By row, the keys in the first table.
-    long[] ids = new long[0];
-    long[] revisions = new long[0];
+    /** The keys in the first table, and in the latest other one. */
+    final RowKeys keys = new RowKeys();
+
+    final RowKeys otherKeys = new RowKeys();
 
     /** Returns a view of the payload's user, context and pair columns. Neither they nor the inline rows are validated yet. */
     MemorySegment parsePayload(MemorySegment payload, int newRowCount) {
@@ -41,9 +42,9 @@ final class ResidentFrame {
         rowCount = newRowCount;
         if (ordinals.length < rowCount) {
             ordinals = new int[rowCount + rowCount / 4];
-            ids = new long[ordinals.length];
-            revisions = new long[ordinals.length];
         }
+        keys.reserveRows(rowCount);
+        otherKeys.reserveRows(rowCount);
         MemorySegment.copy(payload, INT, ResidentFormat.HEADER_SIZE, ordinals, 0, rowCount);
         int inlineCount = 0;
         for (int row = 0; row < newRowCount; row++) {
@@ -61,9 +62,9 @@ final class ResidentFrame {
         converter.convertRows(inlineRows, inlineSize, inlineRowCount, RowTags.INLINE_TAG, output);
     }
 
-    /** Whether {@link #ids} and {@link #revisions} are the keys that the payload names. */
+    /** Whether {@link #keys} are those that the payload names. */
     boolean verifyKeys(MemorySegment payload) {
-        digest.computeDigest(ids, revisions, rowCount);
+        digest.computeDigest(keys.ids, keys.revisions, rowCount);
         return digest.matches(payload, 0);
     }
 

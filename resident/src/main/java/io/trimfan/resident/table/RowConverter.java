@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * that the rows lack become null, or arbitrary if they are fixed. Not thread-safe.
  */
 final class RowConverter {
+    private static final int MAX_PART_OVERHEAD = RowLayout.ENTRY_GROUP_LENGTH * (Short.BYTES + Long.BYTES);
+
     /** A packed group, and the offsets of its parts in the current row. */
     private static final class SourceGroup {
         final GroupLayout layout;
@@ -114,10 +116,10 @@ final class RowConverter {
 
     private void convertRow(byte[] input, int inputSize, int tag, RowBuffer buffer) {
         int rowOffset = buffer.getSize();
-        // A sparse value grows by 2 bytes, and every part of the tail by at most 4.
+        // A sparse value grows by 2 bytes, and every part of the tail by its header and its padding.
         byte[] output = buffer.reserveRow(layout.getTailOffset()
                 + 3L * inputSize
-                + (long) Integer.BYTES * (sparseCopies.length + variableCopies.length));
+                + (long) MAX_PART_OVERHEAD * (sparseCopies.length + variableCopies.length));
         for (FixedCopy copy : fixedCopies) {
             System.arraycopy(
                     input, copy.group.offset + copy.groupOffset, output, rowOffset + copy.rowOffset, copy.size);
@@ -125,13 +127,7 @@ final class RowConverter {
         outputOffset = rowOffset + layout.getTailOffset();
         requiredBytes = 0;
         for (SparseCopy[] copies : sparseCopies) {
-            int countOffset = outputOffset;
-            outputOffset += Integer.BYTES;
-            int count = 0;
-            for (SparseCopy copy : copies) {
-                count += appendSparseValues(copy, input, output);
-            }
-            Bytes.setInt(output, countOffset, count);
+            appendSparseSection(copies, input, output);
         }
         for (VariableCopy copy : variableCopies) {
             appendVariableValue(copy, input, output);
@@ -142,6 +138,27 @@ final class RowConverter {
         Bytes.setInt(output, header + RowLayout.TAG_OFFSET, tag);
         Bytes.setInt(output, header + RowLayout.REQUIRED_BYTES_OFFSET, requiredBytes);
         buffer.finishRow(outputOffset);
+    }
+
+    private void appendSparseSection(SparseCopy[] copies, byte[] input, byte[] output) {
+        int countOffset = outputOffset;
+        outputOffset += Integer.BYTES;
+        int count = 0;
+        int entrySize = 0;
+        for (SparseCopy copy : copies) {
+            count += appendSparseValues(copy, input, output);
+            entrySize = Short.BYTES + copy.group.sections[copy.section].width();
+        }
+        Bytes.setInt(output, countOffset, count);
+        if (count > 0) {
+            short lastIndex = Bytes.getShort(output, outputOffset - entrySize);
+            long lastValue = Bytes.getLong(output, outputOffset - entrySize + Short.BYTES);
+            for (int index = 0; index < RowLayout.ENTRY_GROUP_LENGTH - 1; index++) {
+                Bytes.setShort(output, outputOffset + index * entrySize, lastIndex);
+                Bytes.setLong(output, outputOffset + index * entrySize + Short.BYTES, lastValue);
+            }
+            outputOffset += (RowLayout.padEntryCount(count) - count) * entrySize;
+        }
     }
 
     /** Returns the number of entries. It copies 8 bytes whatever the width. */
@@ -155,7 +172,7 @@ final class RowConverter {
             for (; word != 0; word &= word - 1, source += width) {
                 int targetIndex = copy.targetIndexes[bit + Long.numberOfTrailingZeros(word)];
                 int entry = outputOffset + count * (Short.BYTES + width);
-                Bytes.setShort(output, entry, (short) targetIndex);
+                Bytes.setShort(output, entry, (short) (targetIndex << RowLayout.INDEX_SHIFT));
                 Bytes.setLong(output, entry + Short.BYTES, Bytes.getLong(input, source));
                 // There is no branch on a dropped feature, whose entry the next one overwrites.
                 count += ~targetIndex >>> (Integer.SIZE - 1);

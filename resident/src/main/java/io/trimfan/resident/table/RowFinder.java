@@ -8,6 +8,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.trimfan.core.NativeMemory;
 import io.trimfan.core.Prefetch;
+import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.resident.ResidentFormat;
@@ -17,6 +18,7 @@ import java.util.List;
 
 /** Finds a frame's rows in one table, or among its inline rows. Not thread-safe. */
 final class RowFinder {
+
     private final RowTable table;
     private final List<Feature> features;
     private final int headerOffset;
@@ -50,51 +52,34 @@ final class RowFinder {
         MemorySegment.copy(inlineBuffer.getBytes(), 0, inlineRows, JAVA_BYTE, 0, inlineBuffer.getSize());
     }
 
-    /** Returns whether each of the frame's rows exists, and has the features. The other methods require that. */
-    boolean findRows(ResidentFrame frame) {
+    /** Returns whether each of the frame's rows exists, and has the features. It then has copied their keys to {@code keys}. */
+    boolean findRows(ResidentFrame frame, RowKeys keys) {
         int rowCount = frame.getRowCount();
         if (rows.length < rowCount) {
             rows = new long[frame.getOrdinals().length];
             tails = new long[rows.length];
         }
-        if (!locateRows(frame.getOrdinals(), rowCount)) {
+        SlotDirectory directory = table.getDirectory();
+        slotSize = directory.getTypicalStride();
+        if (!locateRows(directory, frame.getOrdinals(), rowCount)) {
             return false;
         }
-        RowPrefetcher.loadLines(rows, rowCount, headerOffset + RowLayout.TAG_OFFSET);
-        if (!checkTags(rowCount)) {
-            return false;
+        tailRequiredBytes = 0;
+        // Each header is read while it is in the L1 cache, and its page in the TLB.
+        for (int row = 0; row < rowCount; row += WordLayout.ROW_COUNT) {
+            int endRow = Math.min(rowCount, row + WordLayout.ROW_COUNT);
+            RowPrefetcher.loadHeaders(rows, row, endRow, headerOffset);
+            if (!readHeaders(row, endRow, keys) && !(updateTags() && readHeaders(row, endRow, keys))) {
+                return false;
+            }
         }
-        VarHandle.acquireFence();
-        locateTails(rowCount);
         return true;
-    }
-
-    void copyKeys(ResidentFrame frame) {
-        long[] ids = frame.ids;
-        long[] revisions = frame.revisions;
-        for (int row = 0; row < frame.getRowCount(); row++) {
-            long header = boundAddress(rows[row] + headerOffset);
-            ids[row] = ALL.get(LONG, header);
-            revisions[row] = ALL.get(LONG, header + RowLayout.REVISION_OFFSET);
-        }
-    }
-
-    /** Whether the rows have the keys that another finder has copied. */
-    boolean matchesKeys(ResidentFrame frame) {
-        long[] ids = frame.ids;
-        long[] revisions = frame.revisions;
-        long difference = 0;
-        for (int row = 0; row < frame.getRowCount(); row++) {
-            long header = boundAddress(rows[row] + headerOffset);
-            difference |= ids[row] ^ ALL.get(LONG, header);
-            difference |= revisions[row] ^ ALL.get(LONG, header + RowLayout.REVISION_OFFSET);
-        }
-        return difference == 0;
     }
 
     /** Points {@code block} at 1 to 64 rows. */
     void selectBlock(BlockRows block, int firstRow, int rowCount) {
         block.rowCount = rowCount;
+        block.unreadBytes = 0;
         System.arraycopy(rows, firstRow, block.rows, 0, rowCount);
         System.arraycopy(tails, firstRow, block.cursors, 0, rowCount);
     }
@@ -113,43 +98,46 @@ final class RowFinder {
         return 2 * inlineRows.byteSize();
     }
 
-    private boolean locateRows(int[] ordinals, int rowCount) {
-        SlotDirectory directory = table.getDirectory();
-        slotSize = directory.getTypicalStride();
+    private boolean locateRows(SlotDirectory directory, int[] ordinals, int rowCount) {
         int inlineRow = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int ordinal = ordinals[row];
-            if (directory.containsOrdinal(ordinal)) {
-                rows[row] = directory.getSlot(ordinal);
-            } else if (ordinal == ResidentFormat.INLINE) {
-                rows[row] = inlineRows.address() + inlineBuffer.getRowOffset(inlineRow++);
-            } else {
+        for (int row = 0; (row = directory.locateSlots(ordinals, row, rowCount, rows)) < rowCount; row++) {
+            if (ordinals[row] != ResidentFormat.INLINE) {
                 return false;
             }
+            rows[row] = inlineRows.address() + inlineBuffer.getRowOffset(inlineRow++);
         }
         return true;
     }
 
-    private boolean checkTags(int rowCount) {
-        for (int row = 0; row < rowCount; row++) {
-            // Inline rows are not aligned. In a slot, this is an aligned load, and so atomic.
-            int tag = ALL.get(INT, boundAddress(rows[row] + headerOffset) + RowLayout.TAG_OFFSET);
-            if (tag >= tagMatches.length) {
-                VarHandle.acquireFence();
-                tagMatches = table.getTags().matchTags(features);
-            }
-            if (!tagMatches[tag]) {
-                return false;
-            }
+    /** Returns whether the table has new tags. */
+    private boolean updateTags() {
+        if (table.getTags().getCount() == tagMatches.length) {
+            return false;
         }
+        tagMatches = table.getTags().matchTags(features);
         return true;
     }
 
-    private void locateTails(int rowCount) {
+    private boolean readHeaders(int firstRow, int endRow, RowKeys keys) {
+        // A fence would make C2 load fields again for each row.
+        long[] rowAddresses = rows;
+        long[] tailAddresses = tails;
+        long[] ids = keys.ids;
+        long[] revisions = keys.revisions;
+        long offset = headerOffset;
+        boolean[] matches = tagMatches;
         long totalBytes = 0;
         float sum = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long header = boundAddress(rows[row] + headerOffset);
+        for (int row = firstRow; row < endRow; row++) {
+            long header = boundAddress(rowAddresses[row] + offset);
+            // In a slot, this load is aligned, and so atomic.
+            int tag = ALL.get(INT, header + RowLayout.TAG_OFFSET);
+            VarHandle.acquireFence();
+            if (tag >= matches.length || !matches[tag]) {
+                return false;
+            }
+            ids[row] = ALL.get(LONG, header);
+            revisions[row] = ALL.get(LONG, header + RowLayout.REVISION_OFFSET);
             int requiredBytes = ALL.get(INT, header + RowLayout.REQUIRED_BYTES_OFFSET);
             totalBytes += requiredBytes & ~RowLayout.OVERFLOW_FLAG;
             long tail = header + RowLayout.HEADER_SIZE;
@@ -157,9 +145,10 @@ final class RowFinder {
                 tail = ALL.get(LONG, header + RowLayout.OVERFLOW_ADDRESS_OFFSET);
                 sum += RowPrefetcher.loadTail(tail, ALL.get(INT, header + RowLayout.OVERFLOW_SIZE_OFFSET));
             }
-            tails[row] = tail;
+            tailAddresses[row] = tail;
         }
         Prefetch.consumeSum(Float.floatToRawIntBits(sum));
-        tailRequiredBytes = totalBytes;
+        tailRequiredBytes += totalBytes;
+        return true;
     }
 }

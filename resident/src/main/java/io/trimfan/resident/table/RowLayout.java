@@ -7,11 +7,11 @@ import com.google.common.collect.Lists;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.Prefetch;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.ValueType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * The form of a row in a table, which is determined by the table's features. It does not depend on any model. Immutable.
@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * <pre>
  * fixed sections   non-nullable scalars and vectors by descending element width; each section starts at a 32-bit word
  * header           int64 ID, int64 revision, int32 tag, int32 required bytes of the tail
- * tail             sparse sections: an int32 count, then the 16-bit index and the value of each non-null scalar
+ * tail             a sparse section per type: an int32 count, then each non-null scalar's 16-bit index and value
  *                  each list, string or nullable vector: an int32 size in bytes, which is -1 for null, then the elements
  * </pre>
  *
@@ -42,7 +42,13 @@ final class RowLayout {
     /** A vector load may read this far past the end of a row or a tail. */
     static final int PADDING_SIZE = 64;
 
-    private static final int MAX_SPARSE_SECTION_LENGTH = 1 << Short.SIZE;
+    /** A sparse section repeats its last entry up to a multiple of this, so that a loop over it takes fewer branches. */
+    static final int ENTRY_GROUP_LENGTH = 4;
+
+    /** An entry has its index shifted left by this, so that an x86 addressing mode scales it to the offset of a word column. */
+    static final int INDEX_SHIFT = 5;
+
+    private static final int MAX_SPARSE_SECTION_LENGTH = 1 << (Short.SIZE - INDEX_SHIFT);
 
     /** Features of one element width. */
     record Section(int width, List<Feature> features) {}
@@ -56,7 +62,7 @@ final class RowLayout {
     RowLayout(List<Feature> features) {
         int offset = 0;
         for (int width = Long.BYTES; width > 0; width /= 2) {
-            List<Feature> fixed = selectFeatures(features, width, RowLayout::isFixed);
+            List<Feature> fixed = selectFixedFeatures(features, width);
             if (!fixed.isEmpty()) {
                 fixedSections.add(new Section(width, fixed));
             }
@@ -65,12 +71,16 @@ final class RowLayout {
                 offset = Bytes.checkSize((long) offset + feature.getValueSize());
             }
             offset = Math.ceilDiv(offset, Integer.BYTES) * Integer.BYTES;
-            for (List<Feature> sparse :
-                    Lists.partition(selectFeatures(features, width, RowLayout::isSparse), MAX_SPARSE_SECTION_LENGTH)) {
-                sparseSections.add(new Section(width, sparse));
-            }
         }
         headerOffset = offset;
+        for (ValueType type : ValueType.NUMERIC_TYPES) {
+            List<Feature> sparse = features.stream()
+                    .filter(feature -> feature.type() == type && isSparse(feature))
+                    .toList();
+            Lists.partition(sparse, MAX_SPARSE_SECTION_LENGTH)
+                    .forEach(members -> sparseSections.add(new Section(type.getByteWidth(), members)));
+        }
+
         variableFeatures = features.stream()
                 .filter(feature -> !isFixed(feature) && !isSparse(feature))
                 .toList();
@@ -78,6 +88,11 @@ final class RowLayout {
 
     static boolean isFixed(Feature feature) {
         return !feature.nullable() && !feature.isVariableLength();
+    }
+
+    /** Returns the number of entries that a sparse section stores for {@code valueCount} values. */
+    static int padEntryCount(int valueCount) {
+        return (valueCount + ENTRY_GROUP_LENGTH - 1) & -ENTRY_GROUP_LENGTH;
     }
 
     static int alignToLine(int size) {
@@ -119,7 +134,7 @@ final class RowLayout {
         long end = address;
         for (int index = 0; index < sparseSections.size(); index++) {
             end += Integer.BYTES
-                    + (long) ALL.get(INT, end)
+                    + (long) padEntryCount(ALL.get(INT, end))
                             * (Short.BYTES + sparseSections.get(index).width());
         }
         for (int index = 0; index < variableFeatures.size(); index++) {
@@ -132,9 +147,9 @@ final class RowLayout {
         return feature.nullable() && feature.isScalar();
     }
 
-    private static List<Feature> selectFeatures(List<Feature> features, int width, Predicate<Feature> predicate) {
+    private static List<Feature> selectFixedFeatures(List<Feature> features, int width) {
         return features.stream()
-                .filter(feature -> feature.type().getByteWidth() == width && predicate.test(feature))
+                .filter(feature -> feature.type().getByteWidth() == width && isFixed(feature))
                 .toList();
     }
 }

@@ -4,7 +4,7 @@ import io.trimfan.core.column.WordLayout;
 
 /**
  * One part of a {@link RowLayout}, and the columns that it becomes. Each method that takes {@link BlockRows} advances their
- * cursors past this part. Not thread-safe.
+ * cursors past this part, and adds to their unread bytes. Not thread-safe.
  */
 sealed interface RowPart permits FixedPart, SparsePart, VariablePart, SkippedPart {
     /**
@@ -29,7 +29,4 @@ sealed interface RowPart permits FixedPart, SparsePart, VariablePart, SkippedPar
         loadBlock(block, 0);
         finishTile(block.rowCount);
     }
-
-    /** Returns the required bytes of this part's values in the tail that the signature does not read. */
-    long measureUnreadBytes(BlockRows block);
 }

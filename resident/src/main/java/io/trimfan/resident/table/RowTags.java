@@ -33,6 +33,10 @@ final class RowTags {
         return featureSets.indexOf(indexes);
     }
 
+    int getCount() {
+        return featureSets.size();
+    }
+
     /** Returns, by tag, whether its rows have all of {@code features}, of which there is at least one. */
     boolean[] matchTags(List<Feature> features) {
         List<BitSet> snapshot = List.copyOf(featureSets);

@@ -9,11 +9,12 @@ import io.trimfan.core.feature.Feature;
 /**
  * A part of the tail of which the signature reads nothing.
  *
- * @param entrySize the bytes per unit of the part's leading int32
+ * @param groupLength the part stores a multiple of this many units, which its leading int32 counts
+ * @param entrySize the stored bytes per unit
  * @param valueSize the required bytes per unit
  * @param lengthSize the further required bytes of a part that is not null
  */
-record SkippedPart(int entrySize, int valueSize, int lengthSize) implements RowPart {
+record SkippedPart(int groupLength, int entrySize, int valueSize, int lengthSize) implements RowPart {
     @Override
     public long assignMemory(long address, int rowCapacity) {
         return address;
@@ -21,27 +22,22 @@ record SkippedPart(int entrySize, int valueSize, int lengthSize) implements RowP
 
     @Override
     public void loadBlock(BlockRows block, int firstRow) {
-        var _ = measureUnreadBytes(block);
-    }
-
-    @Override
-    public long measureUnreadBytes(BlockRows block) {
         long[] cursors = block.cursors;
         long size = 0;
         for (int row = 0; row < block.rowCount; row++) {
             int header = ALL.get(INT, boundAddress(cursors[row]));
-            long count = Math.max(header, 0);
-            cursors[row] += Integer.BYTES + count * entrySize;
-            size += count * valueSize + (lengthSize & ~(header >> (Integer.SIZE - 1)));
+            int count = Math.max(header, 0);
+            cursors[row] += Integer.BYTES + (long) ((count + groupLength - 1) & -groupLength) * entrySize;
+            size += (long) count * valueSize + (lengthSize & ~(header >> (Integer.SIZE - 1)));
         }
-        return size;
+        block.unreadBytes += size;
     }
 
     static SkippedPart ofSparseSection(RowLayout.Section section) {
-        return new SkippedPart(Short.BYTES + section.width(), section.width(), 0);
+        return new SkippedPart(RowLayout.ENTRY_GROUP_LENGTH, Short.BYTES + section.width(), section.width(), 0);
     }
 
     static SkippedPart ofVariableFeature(Feature feature) {
-        return new SkippedPart(1, 1, feature.isVariableLength() ? Integer.BYTES : 0);
+        return new SkippedPart(1, 1, 1, feature.isVariableLength() ? Integer.BYTES : 0);
     }
 }

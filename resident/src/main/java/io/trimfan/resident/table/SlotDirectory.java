@@ -62,6 +62,15 @@ final class SlotDirectory {
         return baseAddresses[chunk] + (long) ordinal * strides[chunk];
     }
 
+    /** Writes the slots of {@code ordinals} from {@code firstIndex}. Returns the index of the first that has none, or the end. */
+    int locateSlots(int[] ordinals, int firstIndex, int endIndex, long[] slots) {
+        int index = firstIndex;
+        for (; index < endIndex && containsOrdinal(ordinals[index]); index++) {
+            slots[index] = getSlot(ordinals[index]);
+        }
+        return index;
+    }
+
     int getStride(int ordinal) {
         return strides[getChunk(ordinal)];
     }

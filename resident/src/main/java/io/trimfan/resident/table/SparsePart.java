@@ -8,9 +8,11 @@ import static io.trimfan.core.NativeMemory.boundAddress;
 
 import io.trimfan.core.Prefetch;
 import io.trimfan.core.column.ColumnTile;
+import io.trimfan.core.column.NullColumns;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A sparse section. Unlike a bit set, its entries become columns at a cost per value, however many features are null. */
 final class SparsePart implements RowPart {
@@ -23,6 +25,9 @@ final class SparsePart implements RowPart {
 
     /** By index in the section, the feature's index in the signature, or -1 if it is not read from this table. */
     private final int[] featureIndexes;
+
+    private final int[] unreadIndexes;
+    private final NullColumns unreadColumns;
 
     // Each feature has room for a value and a presence bit of every row, but touches only the lines that it needs.
     private long valueAddress;
@@ -37,7 +42,7 @@ final class SparsePart implements RowPart {
     private int expectedLineCount;
 
     /** The offset in a block of the first feature's word column. The other features follow it. */
-    private long wordColumnOffset;
+    private int wordColumnOffset;
 
     SparsePart(RowLayout.Section section, Set<Feature> readFeatures, ColumnTile tile) {
         this.section = section;
@@ -46,22 +51,13 @@ final class SparsePart implements RowPart {
                 .mapToInt(feature ->
                         readFeatures.contains(feature) ? tile.getSignature().indexOf(feature.name()) : -1)
                 .toArray();
-    }
-
-    @Override
-    public long measureUnreadBytes(BlockRows block) {
-        long entrySize = (long) Short.BYTES + section.width();
-        long count = 0;
-        for (int row = 0; row < block.rowCount; row++) {
-            long address = block.cursors[row] + Integer.BYTES;
-            long end = address + ALL.get(INT, boundAddress(block.cursors[row])) * entrySize;
-            block.cursors[row] = end;
-            for (; address != end; address += entrySize) {
-                count += featureIndexes[Short.toUnsignedInt(ALL.get(SHORT, boundAddress(address)))]
-                        >>> (Integer.SIZE - 1);
-            }
+        unreadIndexes = IntStream.range(0, featureIndexes.length)
+                .filter(index -> featureIndexes[index] < 0)
+                .toArray();
+        unreadColumns = new NullColumns(unreadIndexes.length);
+        for (int index : unreadIndexes) {
+            unreadColumns.addColumn(index * WordLayout.COLUMN_SIZE, WordLayout.NULL_WORD);
         }
-        return count * section.width();
     }
 
     @Override
@@ -90,47 +86,36 @@ final class SparsePart implements RowPart {
     @Override
     public void loadBlock(BlockRows block, int firstRow) {
         scatterValues(block.cursors, block.rowCount);
+        for (int index : unreadIndexes) {
+            block.unreadBytes +=
+                    (long) Long.bitCount(ALL.get(LONG, cursorAddress + (long) index * CURSOR_SIZE)) * section.width();
+        }
         flushPresence(presenceAddress + firstRow / Byte.SIZE);
     }
 
     @Override
     public void assignColumns(WordLayout wordLayout) {
-        wordColumnOffset = wordLayout.getBlockSize();
-        for (int featureIndex : featureIndexes) {
-            if (featureIndex >= 0) {
-                wordLayout.addColumns(featureIndex);
-            } else {
-                var _ = wordLayout.addPackedColumns(1);
+        wordColumnOffset = wordLayout.addBytes((long) featureIndexes.length * WordLayout.COLUMN_SIZE);
+        for (int index = 0; index < featureIndexes.length; index++) {
+            if (featureIndexes[index] >= 0) {
+                wordLayout.setColumnOffset(featureIndexes[index], wordColumnOffset + index * WordLayout.COLUMN_SIZE);
             }
         }
     }
 
     @Override
     public void loadWords(BlockRows block, long words, boolean ordered) {
-        WordLayout.fillWithNulls(words + wordColumnOffset, featureIndexes.length);
-        scatterWords(
-                block.cursors,
-                block.rowCount,
-                words + wordColumnOffset,
-                ordered ? WordLayout.getOrderMask(section.width()) : 0);
-    }
-
-    private void scatterWords(long[] rowCursors, int rowCount, long columns, int orderMask) {
-        int paddingBitCount = WordLayout.getPaddingBitCount(section.width());
-        long entrySize = (long) Short.BYTES + section.width();
-        for (int row = 0; row < rowCount; row++) {
-            long firstWord = boundAddress(columns + (long) row * Integer.BYTES);
-            long address = rowCursors[row] + Integer.BYTES;
-            long end = address + ALL.get(INT, boundAddress(rowCursors[row])) * entrySize;
-            rowCursors[row] = end;
-            for (; address != end; address += entrySize) {
-                long entry = boundAddress(address);
-                ALL.set(
-                        INT,
-                        firstWord + Short.toUnsignedLong(ALL.get(SHORT, entry)) * WordLayout.COLUMN_SIZE,
-                        WordLayout.encodeWord(ALL.get(INT, entry + Short.BYTES), paddingBitCount, orderMask));
-            }
+        long columns = words + wordColumnOffset;
+        int orderMask = ordered ? WordLayout.getOrderMask(section.width()) : 0;
+        unreadColumns.fillColumns(columns);
+        if (section.width() != Integer.BYTES) {
+            ScatterKernels.scatterNarrowValues(block.cursors, block.rowCount, columns, section.width(), orderMask);
+        } else if (ordered) {
+            ScatterKernels.scatterOrderedWords(block.cursors, block.rowCount, columns);
+        } else {
+            ScatterKernels.scatterWords(block.cursors, block.rowCount, columns);
         }
+        block.unreadBytes += (long) ScatterKernels.countValues(columns, unreadIndexes) * section.width();
     }
 
     private void resetCursors() {
@@ -161,11 +146,13 @@ final class SparsePart implements RowPart {
         for (int row = 0; row < rowCount; row++) {
             long rowBit = 1L << row;
             long address = rowCursors[row] + Integer.BYTES;
-            long end = address + ALL.get(INT, boundAddress(rowCursors[row])) * entrySize;
-            rowCursors[row] = end;
+            int valueCount = ALL.get(INT, boundAddress(rowCursors[row]));
+            long end = address + valueCount * entrySize;
+            rowCursors[row] = address + RowLayout.padEntryCount(valueCount) * entrySize;
             for (; address != end; address += entrySize) {
                 long entry = boundAddress(address);
-                long cursor = cursors + Short.toUnsignedLong(ALL.get(SHORT, entry)) * CURSOR_SIZE;
+                long cursor =
+                        cursors + (Short.toUnsignedLong(ALL.get(SHORT, entry)) >>> RowLayout.INDEX_SHIFT) * CURSOR_SIZE;
                 long value = ALL.get(LONG, entry + Short.BYTES);
                 long target = ALL.get(LONG, cursor + NEXT_VALUE_OFFSET);
                 ALL.set(LONG, cursor, ALL.get(LONG, cursor) | rowBit);

@@ -1,7 +1,6 @@
 package io.trimfan.resident.table;
 
 import io.trimfan.core.column.ColumnTile;
-import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.resident.ResidentFormat;
 import java.util.ArrayList;
@@ -14,6 +13,10 @@ final class TableReader {
     private final RowPart[] parts;
     private final BlockRows block = new BlockRows();
     private final boolean skipsTailFeatures;
+
+    // The current frame's first rows that have been loaded, and their unread bytes.
+    private int measuredRowCount;
+    private long unreadBytes;
 
     TableReader(RowTable table, List<Feature> features, ColumnTile tile, ElementTransposer transposer) {
         finder = new RowFinder(table, features, ResidentFormat.createLayouts(tile.getSignature()));
@@ -40,6 +43,13 @@ final class TableReader {
                 .anyMatch(feature -> !RowLayout.isFixed(feature) && !readFeatures.contains(feature));
     }
 
+    /** Implements {@link RowFinder#findRows}, and starts a frame. */
+    boolean findRows(ResidentFrame frame, RowKeys keys) {
+        measuredRowCount = 0;
+        unreadBytes = 0;
+        return finder.findRows(frame, keys);
+    }
+
     RowFinder getFinder() {
         return finder;
     }
@@ -54,6 +64,7 @@ final class TableReader {
         for (RowPart part : parts) {
             part.loadBlock(block, tileRow);
         }
+        finishBlock(batchRow);
     }
 
     void loadWords(int firstRow, int rowCount, long words, boolean ordered) {
@@ -61,22 +72,29 @@ final class TableReader {
         for (RowPart part : parts) {
             part.loadWords(block, words, ordered);
         }
+        finishBlock(firstRow);
+    }
+
+    /** Whether {@link #getTailBytes} is known. It may require that all rows have been loaded. */
+    boolean hasMeasuredRows(int rowCount) {
+        return !skipsTailFeatures || measuredRowCount == rowCount;
     }
 
     /** Returns the required bytes of the tails' values that the signature reads. */
-    long measureTailBytes(int rowCount) {
-        long size = finder.getTailRequiredBytes();
-        for (int row = 0; skipsTailFeatures && row < rowCount; row += WordLayout.ROW_COUNT) {
-            finder.selectBlock(block, row, Math.min(WordLayout.ROW_COUNT, rowCount - row));
-            for (RowPart part : parts) {
-                size -= part.measureUnreadBytes(block);
-            }
-        }
-        return size;
+    long getTailBytes() {
+        return finder.getTailRequiredBytes() - unreadBytes;
     }
 
     private void prefetchBlock(int firstRow, int rowCount) {
         finder.selectBlock(block, firstRow, rowCount);
         RowPrefetcher.loadRows(block.rows, rowCount, finder.getSlotSize());
+    }
+
+    /** A scorer may load a block more than once. */
+    private void finishBlock(int firstRow) {
+        if (firstRow == measuredRowCount) {
+            measuredRowCount += block.rowCount;
+            unreadBytes += block.unreadBytes;
+        }
     }
 }

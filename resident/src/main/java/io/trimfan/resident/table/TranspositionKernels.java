@@ -16,7 +16,7 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class TranspositionKernels {
     // C2 emits vector instructions only for species that are constants.
-    private static final VectorSpecies<Integer> INTS =
+    static final VectorSpecies<Integer> INTS =
             IntVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
 
     static final int LANE_COUNT = INTS.length();

@@ -34,14 +34,6 @@ final class VariablePart implements RowPart {
     }
 
     @Override
-    public long measureUnreadBytes(BlockRows block) {
-        for (int row = 0; row < block.rowCount; row++) {
-            block.cursors[row] += Integer.BYTES + Math.max(ALL.get(INT, boundAddress(block.cursors[row])), 0);
-        }
-        return 0;
-    }
-
-    @Override
     public long assignMemory(long address, int rowCapacity) {
         presenceAddress = address;
         tile.setPresenceAddress(featureIndex, address, 0);

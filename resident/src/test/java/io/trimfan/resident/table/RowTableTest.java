@@ -181,7 +181,7 @@ class RowTableTest {
         List<SampleRow> rows = new ArrayList<>();
         for (int ordinal = 1; ordinal < 200_000; ordinal += 1 + ordinal / 7) {
             table.reserveOrdinals(ordinal + 1);
-            rows.add(createRow(ordinal, ordinal, 1, ordinal == 1 ? 0 : 18));
+            rows.add(createRow(ordinal, ordinal, 1, ordinal == 1 ? 0 : 16));
             writeRows(table, rows.getLast());
         }
 

@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 
 /** Compares the blocks of a {@link WordBatch} with a plain payload. */
 final class WordAssertions {
+    /** The batch must not depend on what a scorer fills columns with. */
+    private static final int NULL_WORD = 0x7FFF_1234;
+
     private WordAssertions() {}
 
     static void assertWordsEqualPayload(WordBatch batch, byte[] payload) {
@@ -32,7 +35,13 @@ final class WordAssertions {
         List<Feature> features = batch.getSignature().getFeatures();
         for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += WordLayout.ROW_COUNT) {
             ColumnTile expected = plain.loadTile(firstRow, WordLayout.ROW_COUNT);
-            long block = batch.loadWords(firstRow, ordered);
+            long block = batch.prepareBlock();
+            MemorySegment words =
+                    NativeMemory.ALL.asSlice(block, batch.getWordLayout().getBlockSize());
+            for (long offset = 0; offset < words.byteSize(); offset += Integer.BYTES) {
+                words.set(NativeMemory.INT, offset, NULL_WORD);
+            }
+            batch.loadWords(firstRow, ordered);
             assertThat(batch.getTile().getRowCount()).isEqualTo(expected.getRowCount());
             for (int index = 0; index < features.size(); index++) {
                 Feature feature = features.get(index);
@@ -72,7 +81,7 @@ final class WordAssertions {
         long address = tile.getElementAddress(featureIndex, element);
         int[] words = new int[tile.getRowCount()];
         for (int row = 0; row < words.length; row++) {
-            words[row] = WordLayout.NULL_WORD;
+            words[row] = NULL_WORD;
             if ((tile.getPresenceWord(featureIndex, 0) & (1L << row)) != 0) {
                 long bits = NativeMemory.getElement(address, width);
                 if (ordered && feature.nullable() && feature.type().isFloatingPoint() && bits < 0) {

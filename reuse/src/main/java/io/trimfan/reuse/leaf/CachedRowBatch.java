@@ -155,9 +155,14 @@ final class CachedRowBatch implements WordBatch {
     }
 
     @Override
-    public long loadWords(int firstRow, boolean ordered) {
+    public long prepareBlock() {
         prepareMemory(WordLayout.ROW_COUNT);
-        long block = scratchAddress + blockOffset;
+        return scratchAddress + blockOffset;
+    }
+
+    @Override
+    public void loadWords(int firstRow, boolean ordered) {
+        long block = prepareBlock();
         int rowCount = sharedColumns.loadTile(firstRow, WordLayout.ROW_COUNT).getRowCount();
         scratch.prefetcher.prefetchRows(rows, firstRow, rowCount, scratch.cursors);
         for (RowPart part : parts) {
@@ -166,7 +171,6 @@ final class CachedRowBatch implements WordBatch {
         for (int featureIndex : pairFeatures) {
             wordLayout.copyColumns(tile, featureIndex, block, ordered);
         }
-        return block;
     }
 
     @Override

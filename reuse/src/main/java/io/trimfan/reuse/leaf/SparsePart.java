@@ -142,7 +142,6 @@ final class SparsePart implements GroupPart {
 
     @Override
     public void loadWords(long[] rowCursors, int rowCount, long block, boolean ordered) {
-        WordLayout.fillWithNulls(block + wordColumnOffset, featureIndexes.length);
         scatterWords(
                 rowCursors, rowCount, block + wordColumnOffset, ordered ? WordLayout.getOrderMask(section.width()) : 0);
     }

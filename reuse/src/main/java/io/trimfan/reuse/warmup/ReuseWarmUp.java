@@ -129,7 +129,7 @@ public final class ReuseWarmUp {
     /** Stands in for a scorer. It reads no value, so it may load words although the signature has unsupported features. */
     private static float[] loadTiles(TiledBatch batch) {
         for (int row = 0; row < batch.getRowCount(); row += WordLayout.ROW_COUNT) {
-            var _ = ((WordBatch) batch).loadWords(row, batch.getRowCount() % 2 == 0);
+            ((WordBatch) batch).loadWords(row, batch.getRowCount() % 2 == 0);
         }
         int maxRowCount = batch.getRowCount() % 2 == 0 ? batch.getPreferredTileRowCount() : ColumnTile.MAX_ROW_COUNT;
         for (int row = 0; row < batch.getRowCount(); ) {
