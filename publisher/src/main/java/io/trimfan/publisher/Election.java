@@ -37,7 +37,7 @@ final class Election {
             PublisherStatus self, List<PublisherStatus> peers, boolean isFeedRecent, boolean isActiveStalled) {
         boolean isVacant = self.ready()
                 ? isActiveStalled || peers.stream().noneMatch(peer -> peer.active() && peer.ready())
-                : peers.stream().noneMatch(peer -> peer.active() || peer.ready());
+                : peers.stream().noneMatch(peer -> (peer.active() && !isActiveStalled) || peer.ready());
         vacantTickCount = isVacant && isFeedRecent ? vacantTickCount + 1 : 0;
         long rank = peers.stream()
                 .filter(peer -> !peer.active() && ORDER.compare(peer, self) > 0)

@@ -160,8 +160,7 @@ public final class PublisherEngine {
                 publishChange();
             }
             // A publisher that has just started waits for its peers' answers, because they may have the table.
-            if ((loaded || !directory.hasUntriedAddress())
-                    && election.shouldTakeOver(getStatus(), listPeers(), isFeedRecent(), isActiveStalled())) {
+            if ((loaded || !directory.hasUntriedAddress()) && shouldTakeOver()) {
                 takeOver();
             }
         }
@@ -171,16 +170,28 @@ public final class PublisherEngine {
     }
 
     private boolean isLagging() {
+        if (follower != null) {
+            return countRecentFeeds(MAX_PROOF_LAG_NANOS) < source.store().getShardCount();
+        }
         long[] provenNanos = table.getProvenNanos();
         long nowNanos = scheduler.getNanoTime();
-        return follower == null
-                && provenNanos != null
+        return provenNanos != null
                 && LongStream.of(provenNanos).allMatch(nanos -> nowNanos - nanos > MAX_STANDBY_AGE_NANOS);
     }
 
-    private boolean isFeedRecent() {
+    private long countRecentFeeds(long maxAgeNanos) {
         return source.feed().getLogs().stream()
-                .anyMatch(log -> log.hasProof() && scheduler.getNanoTime() - log.getEndNanos() < MAX_FEED_AGE_NANOS);
+                .filter(log -> log.hasProof() && scheduler.getNanoTime() - log.getEndNanos() < maxAgeNanos)
+                .count();
+    }
+
+    private boolean shouldTakeOver() {
+        List<PublisherStatus> peers = listPeers();
+        long recentFeedCount = countRecentFeeds(MAX_FEED_AGE_NANOS);
+        boolean hasBetterFeed = recentFeedCount == source.store().getShardCount()
+                && peers.stream().anyMatch(PublisherStatus::active)
+                && peers.stream().filter(PublisherStatus::active).allMatch(PublisherStatus::lagging);
+        return election.shouldTakeOver(getStatus(), peers, recentFeedCount > 0, hasBetterFeed || isActiveStalled());
     }
 
     /** Whether this publisher could continue every shard without a comparison, and advance one of them by far. */

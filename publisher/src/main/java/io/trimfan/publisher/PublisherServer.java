@@ -56,8 +56,8 @@ public final class PublisherServer implements AutoCloseable {
     public PublisherServer(PublisherOptions options) {
         this.options = options;
         node = options.node();
-        store = FeatureStore.open(options.featureStore(), node.credentials());
         registry = RegistryClient.connect(node.registry(), node.credentials());
+        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreAccess);
         senders = new EventLoops("sender", node.threadCount());
         EventLoopScheduler scheduler = tableThread.getSchedulers().getFirst();
         TlsFiles tls = node.credentials().getTls();
@@ -79,7 +79,7 @@ public final class PublisherServer implements AutoCloseable {
         int port = LinkServer.listen(
                 senders, node.bindAddress(), node.credentials().getTls(), engine::createListener);
         AdminServer admin =
-                AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, engine::isLoaded);
+                AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         adminServer = admin;
         HostAndPort address = node.resolveAdvertisedAddress(port);
         CountDownLatch registryRead = new CountDownLatch(1);
@@ -97,7 +97,7 @@ public final class PublisherServer implements AutoCloseable {
                 HostAndPort.fromParts(address.getHost(), admin.getPort()).toString()));
         logger.info("Publisher {} is listening on {}", node.id(), address);
         if (!registryRead.await(REGISTRY_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-            logger.warn("Starting without the registry at {}", node.registry());
+            logger.warn("Only a peer can supply the table until the registry at {} answers", node.registry());
         }
         requireRecordedCommits();
         engine.start();
@@ -108,8 +108,9 @@ public final class PublisherServer implements AutoCloseable {
         throw failures.take();
     }
 
-    public boolean isLoaded() {
-        return engine.isLoaded();
+    /** Whether it has had a whole table, and could take over. */
+    public boolean isReady() {
+        return engine.isLoaded() && store.getAccess().allowsReads();
     }
 
     /** Precedes every read of rows: only the registry may know that a Valkey or Redis server has lost writes. */

@@ -105,6 +105,20 @@ final class FailoverTest {
     }
 
     @Test
+    void restartedStandbyReplacesAnActivePublisherThatHasLostTheStore() {
+        Publisher original = cluster.getActivePublisher();
+        List<Publisher> standbys =
+                Stream.of(cluster.publishers).filter(peer -> !peer.isActive()).toList();
+        standbys.forEach(standby -> standby.node().crash());
+        original.node().isolatedFromStore = true;
+        cluster.store.deleteEntity(1);
+        network.runForMillis(5_000);
+        standbys.forEach(standby -> cluster.startPublisher(standby.index()));
+        cluster.checkConvergence(8_000);
+        assertThat(cluster.tables).allMatch(table -> table.rowCount == ENTITY_COUNT);
+    }
+
+    @Test
     void subscribersLeaveAStandbyThatLags() {
         Publisher active = cluster.getActivePublisher();
         List<Publisher> standbys =
@@ -119,6 +133,27 @@ final class FailoverTest {
         standbys.forEach(standby -> standby.node().byteNanos = 0);
         cluster.checkConvergence(20_000);
         assertThat(cluster.getActivePublisher()).isEqualTo(active);
+    }
+
+    /** The feed named these rows before the standbys' last proof, so it does not make them fetch the rows again. */
+    @Test
+    void standbyCompletesABatchThatArrivedInPart() {
+        Publisher original = cluster.getActivePublisher();
+        cluster.store.maxFetchNanos = MILLISECONDS.toNanos(8_000);
+        LongStream.range(0, 400).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
+        network.runForMillis(700);
+        Stream.of(cluster.publishers)
+                .filter(publisher -> !publisher.isActive())
+                .forEach(standby -> standby.node().byteNanos = 50_000);
+        CheckedIndex index = cluster.indexes.getFirst();
+        assertThat(index.entryById).hasSize(ENTITY_COUNT - 400);
+        double fetchedCount = original.readMeter("fetch.rows");
+        network.runUntil(() -> original.readMeter("fetch.rows") > fetchedCount, 8_000);
+        network.runForMillis(500);
+        original.node().crash();
+        Stream.of(cluster.publishers).forEach(publisher -> publisher.node().byteNanos = 0);
+        cluster.store.maxFetchNanos = MILLISECONDS.toNanos(20);
+        cluster.checkConvergence(5_000);
     }
 
     @Test

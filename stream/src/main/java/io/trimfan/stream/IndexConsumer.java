@@ -10,19 +10,12 @@ import io.trimfan.stream.wire.ShapeCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 /** A root's subscription. */
 final class IndexConsumer implements StreamConsumer {
-    /*
-     * After the load, a pass reaches the listener whole or not at all. An entry also displaces its entity's previous ordinal. If
-     * the pass ended before that ordinal, the repair of a fork would not restore it.
-     */
     private final IndexListener listener;
     private final SubscriberState state = new SubscriberState();
     private final ShapeCodec.Decoder shapes = new ShapeCodec.Decoder();
-    private final Queue<IndexCodec.Entries> heldEntries = new ArrayDeque<>();
     private int ordinalCount;
     private boolean loaded;
     private boolean closed;
@@ -38,7 +31,6 @@ final class IndexConsumer implements StreamConsumer {
 
     @Override
     public SubscriptionRequest startConnection(History history) {
-        heldEntries.clear();
         shapes.startConnection();
         state.adoptHistory(history);
         return state.createRequest(SubscriptionRequest.Content.INDEX, SubscriptionRequest.NO_FEATURES, false);
@@ -48,22 +40,16 @@ final class IndexConsumer implements StreamConsumer {
     public void onFrame(FrameKind kind, WireReader reader, int frameLength, long clockOffsetNanos) {
         switch (kind) {
             case SHAPE -> shapes.readDefinition(reader);
-            case INDEX_ENTRIES -> heldEntries.add(IndexCodec.readEntries(reader, shapes, clockOffsetNanos));
+            case INDEX_ENTRIES -> deliverEntries(IndexCodec.readEntries(reader, shapes, clockOffsetNanos));
             default -> throw new ProtocolException("unexpected stream frame %s for an index", kind);
         }
     }
 
     @Override
     public void onProgress(Progress progress) {
-        if (progress.position().baseBatch() > 0 && !progress.position().isBetweenPasses()) {
-            return;
-        }
-        while (!heldEntries.isEmpty() && !closed) {
-            deliverEntries(heldEntries.remove());
-        }
         state.setPosition(progress.position());
         loaded |= progress.caughtUp();
-        if (progress.endsBatch() && loaded && !closed) {
+        if (progress.endsBatch() && loaded) {
             listener.onBatchEnd(progress.provenNanos());
         }
     }

@@ -42,6 +42,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private final FailureDetector detector;
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
     private long nextRequestId;
+    private int protocolVersion;
     private @Nullable NodeStatus status;
     private @Nullable ShardTime shardTime;
     private long ageNanos = Long.MAX_VALUE;
@@ -57,6 +58,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
 
     /** Completes once the node has accepted {@code hello}. From then on, heartbeats keep {@link #getStatus} current. */
     CompletableFuture<NodeConnection> startSession(Request.Hello hello) {
+        protocolVersion = hello.version();
         var heartbeats = channel.eventLoop()
                 .scheduleWithFixedDelay(
                         this::sendHeartbeat, HEARTBEAT_INTERVAL_MILLIS, HEARTBEAT_INTERVAL_MILLIS, MILLISECONDS);
@@ -67,6 +69,10 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     <R extends Reply> CompletableFuture<R> sendRequest(Request<R> request) {
         if (closeCause != null) {
             return CompletableFuture.failedFuture(closeCause);
+        }
+        if (request instanceof Request.ListIds && protocolVersion < Request.ListIds.MIN_PROTOCOL_VERSION) {
+            return CompletableFuture.failedFuture(createFailure(
+                    Code.FAILED_PRECONDITION, "its release cannot serve a publisher; upgrade the store's nodes first"));
         }
         if (pendingCalls.size() >= MAX_PENDING_CALL_COUNT || !channel.isWritable()) {
             return CompletableFuture.failedFuture(

@@ -51,9 +51,11 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
 
     /**
      * Lists the {@link io.trimfan.store.backend.IdPage#SIZE} entities that follow {@code lastId} in the shard's own order, once the replica
-     * has applied {@code minIndex}. It needs protocol version 4.
+     * has applied {@code minIndex}.
      */
-    record ListIds(long minIndex, Scope scope, @Nullable Long lastId) implements Request<Reply.Sample> {}
+    record ListIds(long minIndex, Scope scope, @Nullable Long lastId) implements Request<Reply.Sample> {
+        public static final int MIN_PROTOCOL_VERSION = 4;
+    }
 
     /** Commits an encoded {@link io.trimfan.core.change.ChangeBatch}. */
     record Write(byte[] batch) implements Request<Reply.Committed> {}

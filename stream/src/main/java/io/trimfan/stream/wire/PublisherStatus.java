@@ -6,6 +6,6 @@ package io.trimfan.stream.wire;
  * @param instanceId identifies one run of one publisher
  * @param active whether it follows the store, and not another publisher
  * @param ready whether it has a whole table to serve
- * @param lagging whether it is a standby whose proofs are old
+ * @param lagging whether it is a standby whose proofs are old, or an active publisher whose feed does not work
  */
 public record PublisherStatus(long instanceId, boolean active, boolean ready, boolean lagging, History history) {}
