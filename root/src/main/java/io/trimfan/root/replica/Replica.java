@@ -21,7 +21,7 @@ final class Replica {
     /** Short enough that a restarted leaf gets traffic within a second of its readiness. */
     private static final long MAX_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-    /** Hedges cover a shorter slowdown, which is not worth a new connection and a new mirror. */
+    /** Hedges cover a shorter slowdown, which is not worth a new connection. */
     static final long MAX_SLOW_NANOS = SECONDS.toNanos(2);
 
     private static final long MAX_OBSERVATION_NANOS = MILLISECONDS.toNanos(100);

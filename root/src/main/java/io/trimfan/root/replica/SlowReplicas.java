@@ -12,7 +12,7 @@ import java.util.Set;
  * same replicas. Thread-safe.
  */
 final class SlowReplicas {
-    /** Machines are slow for up to a minute, and the root keeps its mirror of a leaf's cache for two. */
+    /** Machines are slow for up to a minute. */
     static final long EXCLUSION_NANOS = SECONDS.toNanos(30);
 
     @GuardedBy("this")
