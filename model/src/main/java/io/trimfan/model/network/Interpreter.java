@@ -7,13 +7,15 @@ import io.trimfan.model.network.Instruction.Load;
 import io.trimfan.model.network.Instruction.Lookup;
 import java.util.function.ToLongFunction;
 
-/** Executes instructions in plain scalar code. This defines the arithmetic of a program. Not thread-safe. */
+/** Executes instructions in plain scalar code. This defines the arithmetic of a program. */
 public final class Interpreter {
     private final long[] values;
     private final ToLongFunction<Input> inputReader;
+
+    /** Whether an operation had no result. Its variable is then 0. */
     private boolean undefined;
 
-    public Interpreter(Program program, ToLongFunction<Input> inputReader) {
+    private Interpreter(Program program, ToLongFunction<Input> inputReader) {
         values = new long[program.variableCount()];
         this.inputReader = inputReader;
     }
@@ -31,7 +33,7 @@ public final class Interpreter {
         return outputs;
     }
 
-    public void executeInstruction(Instruction instruction) {
+    private void executeInstruction(Instruction instruction) {
         switch (instruction) {
             case Apply apply -> executeApply(apply);
             case Load load -> setValue(load.result(), inputReader.applyAsLong(load.input()));
@@ -41,24 +43,15 @@ public final class Interpreter {
         }
     }
 
-    /** Whether an operation had no result since {@link #clearUndefined}. Its variable is then 0. */
-    public boolean isUndefined() {
-        return undefined;
-    }
-
-    public void clearUndefined() {
-        undefined = false;
-    }
-
-    public long getValue(int operand) {
+    private long getValue(int operand) {
         return Operands.isLiteral(operand) ? operand : values[Operands.getVariableIndex(operand)];
     }
 
-    public float getFloat(int operand) {
+    private float getFloat(int operand) {
         return Operation.toFloat(getValue(operand));
     }
 
-    public void setValue(int variable, long value) {
+    private void setValue(int variable, long value) {
         values[Operands.getVariableIndex(variable)] = value;
     }
 

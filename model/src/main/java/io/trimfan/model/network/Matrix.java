@@ -29,6 +29,11 @@ public final class Matrix {
         return operands[row * columnCount + column];
     }
 
+    /** Returns the operands without a copy, so they must not be modified. */
+    public int[] getOperands() {
+        return operands;
+    }
+
     public int getRowCount() {
         return operands.length / columnCount;
     }

@@ -66,9 +66,9 @@ public enum Operation {
     /** Whether the operation has a result for these operands. If not, the candidate is unscored. */
     public boolean isDefined(long a, long b) {
         return switch (this) {
-            case TO_INTEGER -> Math.abs(toFloat(a)) < 0x1p63f;
+            case TO_INTEGER -> fitsInteger(toFloat(a));
             case INTEGER_DIVIDE, INTEGER_REMAINDER, INTEGER_FLOOR_MOD -> b != 0;
-            case CHECK_INDEX -> a >= -b && a < b;
+            case CHECK_INDEX -> b > 0 && a >= -b && a < b;
             default -> true;
         };
     }
@@ -120,6 +120,10 @@ public enum Operation {
             case COS -> (float) StrictMath.cos(a);
             default -> throw new IllegalStateException("operation=%s has an integer operand or result".formatted(this));
         };
+    }
+
+    public static boolean fitsInteger(float value) {
+        return Math.abs(value) < 0x1p63f;
     }
 
     public static float toFloat(long bits) {

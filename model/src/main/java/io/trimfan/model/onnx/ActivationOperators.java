@@ -42,6 +42,7 @@ final class ActivationOperators {
                 math.multiply(node.getInput(0), computeHardSigmoid(math, node.getInput(0), 1f / 6, 0.5f));
             case "Tanh" -> computeTanh(math, node.getInput(0));
             case "Softplus" -> computeSoftplus(math, node.getInput(0));
+            case "Softsign" -> math.divide(node.getInput(0), math.add(math.abs(node.getInput(0)), ofFloat(1)));
             case "Mish" -> math.multiply(node.getInput(0), computeTanh(math, computeSoftplus(math, node.getInput(0))));
             case "Erf" -> computeErf(math, node.getInput(0));
             case "Gelu" ->

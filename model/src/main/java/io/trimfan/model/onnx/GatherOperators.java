@@ -54,20 +54,11 @@ final class GatherOperators {
         Tensor data = node.getInput(0);
         Tensor indexes = getIndexes(node);
         int axis = node.getAxis(0, data.getRank());
-        if (indexes.getRank() != data.getRank()
-                || IntStream.range(0, data.getRank())
-                        .anyMatch(other -> other != axis && indexes.shape()[other] > data.shape()[other])) {
-            throw invalidArgument(
-                    "indexes of shape %s do not fit data of shape %s",
-                    Arrays.toString(indexes.shape()), Arrays.toString(data.shape()));
-        }
-        int[] strides = Shapes.computeStrides(data.shape());
-        int[] offsets = Tensor.generateTensor(INT64, data.shape(), index -> index)
-                .copyStrided(indexes.shape(), 0, Shapes.replaceAxis(strides, axis, 0))
-                .operands();
+        int[] offsets = listLineOffsets(data, indexes, axis);
+        int stride = Shapes.computeStrides(data.shape())[axis];
         int[] columnShape = {data.shape()[axis], 1};
         return Tensor.generateTensor(data.type(), indexes.shape(), index -> {
-            Tensor column = data.copyStrided(columnShape, offsets[index], new int[] {strides[axis], 0});
+            Tensor column = data.copyStrided(columnShape, offsets[index], new int[] {stride, 0});
             return selectRows(node.getMath(), column, Tensor.ofScalar(INT64, indexes.operands()[index]))
                     .operands()[0];
         });
@@ -80,13 +71,9 @@ final class GatherOperators {
         TensorMath math = node.getMath();
         Tensor data = node.getInput(0);
         Tensor indexes = getIndexes(node);
-        int tupleAxis = Shapes.resolveAxis(-1, indexes.getRank());
-        int tupleLength = indexes.shape()[tupleAxis];
-        if (tupleLength == 0 || tupleLength > data.getRank()) {
-            throw invalidArgument("an index has %d components, expected 1 to %d", tupleLength, data.getRank());
-        }
+        int tupleLength = getTupleLength(indexes, data);
         int[] shape = Ints.concat(
-                Arrays.copyOf(indexes.shape(), tupleAxis),
+                Arrays.copyOf(indexes.shape(), indexes.getRank() - 1),
                 Arrays.copyOfRange(data.shape(), tupleLength, data.getRank()));
         // Selecting one axis at a time keeps a constant component, such as the candidate's row, out of the program.
         int[] operands = IntStream.range(0, indexes.getSize() / tupleLength)
@@ -102,6 +89,30 @@ final class GatherOperators {
                 })
                 .toArray();
         return new Tensor(data.type(), shape, operands);
+    }
+
+    /** Returns, for each of {@code indexes}, the offset in {@code data} of the line along {@code axis} that it indexes. */
+    static int[] listLineOffsets(Tensor data, Tensor indexes, int axis) {
+        if (indexes.getRank() != data.getRank()
+                || IntStream.range(0, data.getRank())
+                        .anyMatch(other -> other != axis && indexes.shape()[other] > data.shape()[other])) {
+            throw invalidArgument(
+                    "indexes of shape %s do not fit data of shape %s",
+                    Arrays.toString(indexes.shape()), Arrays.toString(data.shape()));
+        }
+        int[] strides = Shapes.computeStrides(data.shape());
+        return Tensor.generateTensor(INT64, data.shape(), index -> index)
+                .copyStrided(indexes.shape(), 0, Shapes.replaceAxis(strides, axis, 0))
+                .operands();
+    }
+
+    /** Returns how many axes of {@code data} each tuple along the last axis of {@code indexes} selects. */
+    static int getTupleLength(Tensor indexes, Tensor data) {
+        int tupleLength = indexes.shape()[Shapes.resolveAxis(-1, indexes.getRank())];
+        if (tupleLength == 0 || tupleLength > data.getRank()) {
+            throw invalidArgument("an index has %d components, expected 1 to %d", tupleLength, data.getRank());
+        }
+        return tupleLength;
     }
 
     private static Tensor getIndexes(Node node) {
@@ -138,7 +149,7 @@ final class GatherOperators {
         return new Tensor(table.type(), shape, operands);
     }
 
-    private static int resolveIndex(long index, int dimension) {
+    static int resolveIndex(long index, int dimension) {
         if (!Operation.CHECK_INDEX.isDefined(index, dimension)) {
             throw invalidArgument("constant index %d is out of range for dimension %d", index, dimension);
         }

@@ -36,6 +36,7 @@ final class GraphTracer {
             MatrixOperators::traceNode,
             ShapeOperators::traceNode,
             GatherOperators::traceNode,
+            FillOperators::traceNode,
             ConstantOperators::traceNode);
 
     /** The tensors that a graph can name: its own, and those of the graphs that contain it. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ final class ReductionOperators {
             case "ReduceL2" ->
                 reduceInput(
                         node, (x, axes) -> math.applyUnary(Operation.SQRT, math.sumAxes(math.multiply(x, x), axes)));
+            case "ReduceLogSumExp" -> reduceInput(node, (x, axes) -> computeLogSumExp(math, x, axes));
+            case "ArgMax" -> findExtremeIndexes(node, math::compareLess);
+            case "ArgMin" -> findExtremeIndexes(node, (best, next) -> math.compareLess(next, best));
             case "CumSum" -> accumulateSums(node);
             case "Softmax" -> computeSoftmax(node, false);
             case "LogSoftmax" -> computeSoftmax(node, true);
@@ -51,14 +55,43 @@ final class ReductionOperators {
         if (!node.getFlag("noop_with_empty_axes", false) && axes.length == 0) {
             axes = IntStream.range(0, x.getRank()).toArray();
         }
-        Tensor reduced = reduction.apply(x, axes);
+        return applyKeepDims(node, reduction.apply(x, axes), axes);
+    }
+
+    private static Tensor applyKeepDims(Node node, Tensor reduced, int... axes) {
         return node.getFlag("keepdims", true)
                 ? reduced
-                : reduced.withShape(Shapes.selectAxes(x.shape(), Shapes.listOtherAxes(axes, x.getRank())));
+                : reduced.withShape(Shapes.selectAxes(reduced.shape(), Shapes.listOtherAxes(axes, reduced.getRank())));
     }
 
     private static Tensor findMaxima(TensorMath math, Tensor x, int... axes) {
         return math.reduceAxes(Operation.MAX, Operation.INTEGER_MAX, x, axes);
+    }
+
+    private static Tensor computeLogSumExp(TensorMath math, Tensor x, int... axes) {
+        Tensor maxima = findMaxima(math, x, axes);
+        Tensor sums = math.sumAxes(math.applyUnary(Operation.EXP, math.subtract(x, maxima)), axes);
+        return math.add(math.applyUnary(Operation.LOG, sums), maxima);
+    }
+
+    /** {@code isReplacedBy} compares the best elements so far with the next ones. */
+    private static Tensor findExtremeIndexes(Node node, BinaryOperator<Tensor> isReplacedBy) {
+        TensorMath math = node.getMath();
+        Tensor x = node.getInput(0);
+        int axis = node.getAxis(0, x.getRank());
+        int dimension = x.shape()[axis];
+        boolean prefersLast = node.getFlag("select_last_index", false);
+        int firstIndex = GatherOperators.resolveIndex(prefersLast ? -1 : 0, dimension);
+        Tensor best = x.sliceAxis(axis, firstIndex, 1, 1);
+        Tensor indexes = math.ofNumber(ElementType.INT64, firstIndex).broadcastTo(best.shape());
+        for (int step = 1; step < dimension; step++) {
+            int index = prefersLast ? firstIndex - step : step;
+            Tensor next = x.sliceAxis(axis, index, 1, 1);
+            Tensor isReplaced = isReplacedBy.apply(best, next);
+            best = math.selectElements(isReplaced, next, best);
+            indexes = math.selectElements(isReplaced, math.ofNumber(ElementType.INT64, index), indexes);
+        }
+        return applyKeepDims(node, indexes, axis);
     }
 
     private static Tensor accumulateSums(Node node) {

@@ -35,7 +35,6 @@ final class ShapeOperators {
                         Shapes.resolveAxis(
                                 node.getInteger("axis"), node.getInput(0).getRank()));
             case "Slice" -> sliceInput(node);
-            case "Trilu" -> selectTriangle(node);
             default -> null;
         };
     }
@@ -156,14 +155,14 @@ final class ShapeOperators {
             permutation =
                     LongStream.range(0, x.getRank()).map(axis -> -1 - axis).toArray();
         }
-        checkLength("perm", permutation, x.getRank());
+        Shapes.checkLength("perm", permutation, x.getRank());
         return x.transposeAxes(Shapes.resolveAxes(permutation, x.getRank()));
     }
 
     private static Tensor tileInput(Node node) {
         Tensor tiled = node.getInput(0);
         long[] repeats = node.getConstantInput(1);
-        checkLength("repeats", repeats, tiled.getRank());
+        Shapes.checkLength("repeats", repeats, tiled.getRank());
         int[] counts = Shapes.toShape(repeats);
         for (int axis = 0; axis < counts.length; axis++) {
             tiled = counts[axis] == 0
@@ -183,9 +182,9 @@ final class ShapeOperators {
         long[] steps = node.findInput(4) != null
                 ? node.getConstantInput(4)
                 : Arrays.stream(starts).map(_ -> 1).toArray();
-        checkLength("ends", ends, starts.length);
-        checkLength("axes", axes, starts.length);
-        checkLength("steps", steps, starts.length);
+        Shapes.checkLength("ends", ends, starts.length);
+        Shapes.checkLength("axes", axes, starts.length);
+        Shapes.checkLength("steps", steps, starts.length);
         int[] resolvedAxes = Shapes.resolveAxes(axes, sliced.getRank());
         for (int index = 0; index < starts.length; index++) {
             sliced = sliceAxis(sliced, resolvedAxes[index], starts[index], ends[index], steps[index]);
@@ -206,24 +205,5 @@ final class ShapeOperators {
         int limit = Math.clamp(end < 0 ? end + dimension : end, step > 0 ? 0 : -1, maxIndex);
         int boundedStep = Math.clamp(step, -dimension, dimension);
         return x.sliceAxis(axis, first, Math.max(Math.ceilDiv(limit - first, boundedStep), 0), boundedStep);
-    }
-
-    private static Tensor selectTriangle(Node node) {
-        Tensor x = node.getInput(0);
-        int rowCount = x.shape()[Shapes.resolveAxis(-2, x.getRank())];
-        int columnCount = x.shape()[x.getRank() - 1];
-        long diagonal = node.findInput(1) == null ? 0 : node.getMath().readConstant(node.getInput(1));
-        boolean keepsUpper = node.getFlag("upper", true);
-        int zero = node.getMath().ofNumber(x.type(), 0).operands()[0];
-        return Tensor.generateTensor(x.type(), x.shape(), index -> {
-            int distance = index % columnCount - index / columnCount % rowCount;
-            return (keepsUpper ? distance >= diagonal : distance <= diagonal) ? x.operands()[index] : zero;
-        });
-    }
-
-    private static void checkLength(String name, long[] values, int expectedLength) {
-        if (values.length != expectedLength) {
-            throw invalidArgument("'%s' has %d values, expected %d", name, values.length, expectedLength);
-        }
     }
 }

@@ -21,6 +21,12 @@ final class Shapes {
         return rank;
     }
 
+    static void checkLength(String name, long[] values, int expectedLength) {
+        if (values.length != expectedLength) {
+            throw invalidArgument("'%s' has %d values, expected %d", name, values.length, expectedLength);
+        }
+    }
+
     /** Validates dimensions that come from the file. */
     static int[] toShape(long... dimensions) {
         checkRank(dimensions.length);

@@ -2,9 +2,10 @@ package io.trimfan.model.onnx;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.collect.Comparators;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /** A row-major tensor of a program's operands. Tensors share their arrays, which must not be modified. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and boxing would multiply a large model's memory.
@@ -62,8 +63,14 @@ record Tensor(ElementType type, int[] shape, int[] operands) {
     }
 
     Tensor transposeAxes(int... permutation) {
-        if (Arrays.equals(permutation, IntStream.range(0, getRank()).toArray())) {
-            return this;
+        // Axes of dimension 1 move without a copy, which could be that of a large embedding table.
+        if (Comparators.isInOrder(
+                Arrays.stream(permutation)
+                        .filter(axis -> shape[axis] != 1)
+                        .boxed()
+                        .toList(),
+                Comparator.naturalOrder())) {
+            return withShape(Shapes.selectAxes(shape, permutation));
         }
         return copyStrided(
                 Shapes.selectAxes(shape, permutation), 0, Shapes.selectAxes(Shapes.computeStrides(shape), permutation));

@@ -88,7 +88,7 @@ public final class CompiledModel {
                 yield new CompiledModel(model, List.of(variant));
             }
             case Network network -> {
-                CompiledProgram program = CompiledProgram.compile(network.getProgram(), network.getSignature());
+                CompiledProgram program = new CompiledProgram(network.getProgram(), network.getSignature());
                 yield new CompiledModel(
                         model, List.of(new Variant(() -> program.createScorer()::scoreBatch, WarmUp.NETWORK)));
             }

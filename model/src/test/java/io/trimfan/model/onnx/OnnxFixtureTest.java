@@ -56,7 +56,7 @@ class OnnxFixtureTest {
     void damagedFileIsRefusedOrScoresEquallyInBothScorers() throws IOException {
         Random random = new Random(1);
         int refusalCount = 0;
-        for (int mutation = 0; mutation < Integer.getInteger("mutations", MUTATION_COUNT); mutation++) {
+        for (int mutation = 0; mutation < MUTATION_COUNT; mutation++) {
             byte[] artifact = fixture.readArtifact();
             artifact[random.nextInt(artifact.length)] += (byte) (random.nextBoolean() ? 1 : random.nextInt());
             try {

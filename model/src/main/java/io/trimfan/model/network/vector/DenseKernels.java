@@ -1,6 +1,7 @@
 package io.trimfan.model.network.vector;
 
 import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.FLOAT;
 import static io.trimfan.core.NativeMemory.boundAddress;
 import static io.trimfan.model.network.vector.Workspace.FLOATS;
 import static io.trimfan.model.network.vector.Workspace.VECTOR_SIZE;
@@ -10,7 +11,10 @@ import jdk.incubator.vector.FloatVector;
 
 /** The matrix products. Each computes one <em>panel</em> of results, whose weights are consecutive for each factor. */
 final class DenseKernels {
-    /** With two vectors of rows, 12 sums, the factors and a weight fit in the 16 registers of AVX2. */
+    /**
+     * With two vectors of rows, 12 sums, the factors and a weight fit in the 16 registers of AVX2. Small changes to the
+     * kernel make C2 spill there and double its time, so measure with {@code -XX:UseAVX=2}; see journal/onnx-networks.md.
+     */
     static final int BLOCK_PANEL_WIDTH = 6;
 
     /** The bytes of each slot that {@link #multiplyBlock} computes. */
@@ -20,91 +24,90 @@ final class DenseKernels {
 
     private DenseKernels() {}
 
-    /** Has one row per lane. {@code factorSlots} and {@code resultSlots} are offsets from {@code slots}. */
+    /**
+     * Has one row per lane, and computes results {@code first} and the following. {@code initial} has offsets from {@code
+     * base}. {@code factors} and {@code results} have offsets from {@code rows}.
+     */
     static void multiplyBlock(
-            long slots,
-            int[] factorSlots,
-            float[] weights,
-            int firstWeight,
-            float[] initial,
-            int firstInitial,
-            int[] resultSlots,
-            int firstResult) {
-        FloatVector low0 = FloatVector.broadcast(FLOATS, initial[firstInitial]);
+            long base, long rows, int[] factors, long panel, int[] initial, int[] results, int first) {
+        FloatVector low0 = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + initial[first])));
         FloatVector high0 = low0;
-        FloatVector low1 = FloatVector.broadcast(FLOATS, initial[firstInitial + 1]);
+        FloatVector low1 = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + initial[first + 1])));
         FloatVector high1 = low1;
-        FloatVector low2 = FloatVector.broadcast(FLOATS, initial[firstInitial + 2]);
+        FloatVector low2 = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + initial[first + 2])));
         FloatVector high2 = low2;
-        FloatVector low3 = FloatVector.broadcast(FLOATS, initial[firstInitial + 3]);
+        FloatVector low3 = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + initial[first + 3])));
         FloatVector high3 = low3;
-        FloatVector low4 = FloatVector.broadcast(FLOATS, initial[firstInitial + 4]);
+        FloatVector low4 = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + initial[first + 4])));
         FloatVector high4 = low4;
-        FloatVector low5 = FloatVector.broadcast(FLOATS, initial[firstInitial + 5]);
+        FloatVector low5 = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + initial[first + 5])));
         FloatVector high5 = low5;
-        for (int k = 0; k < factorSlots.length; k++) {
-            long factor = boundAddress(slots + factorSlots[k]);
+        for (int k = 0; k < factors.length; k++) {
+            long factor = boundAddress(rows + factors[k]);
             FloatVector low = FloatVector.fromMemorySegment(FLOATS, ALL, factor, LITTLE_ENDIAN);
             FloatVector high = FloatVector.fromMemorySegment(FLOATS, ALL, factor + VECTOR_SIZE, LITTLE_ENDIAN);
-            int index = firstWeight + k * BLOCK_PANEL_WIDTH;
-            FloatVector weight = FloatVector.broadcast(FLOATS, weights[index]);
+            long weights = boundAddress(panel + (long) k * BLOCK_PANEL_WIDTH * Float.BYTES);
+            FloatVector weight = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, weights));
             low0 = low.fma(weight, low0);
             high0 = high.fma(weight, high0);
-            weight = FloatVector.broadcast(FLOATS, weights[index + 1]);
+            weight = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, weights + Float.BYTES));
             low1 = low.fma(weight, low1);
             high1 = high.fma(weight, high1);
-            weight = FloatVector.broadcast(FLOATS, weights[index + 2]);
+            weight = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, weights + 2 * Float.BYTES));
             low2 = low.fma(weight, low2);
             high2 = high.fma(weight, high2);
-            weight = FloatVector.broadcast(FLOATS, weights[index + 3]);
+            weight = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, weights + 3 * Float.BYTES));
             low3 = low.fma(weight, low3);
             high3 = high.fma(weight, high3);
-            weight = FloatVector.broadcast(FLOATS, weights[index + 4]);
+            weight = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, weights + 4 * Float.BYTES));
             low4 = low.fma(weight, low4);
             high4 = high.fma(weight, high4);
-            weight = FloatVector.broadcast(FLOATS, weights[index + 5]);
+            weight = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, weights + 5 * Float.BYTES));
             low5 = low.fma(weight, low5);
             high5 = high.fma(weight, high5);
         }
-        long result = boundAddress(slots + resultSlots[firstResult]);
+        long result = boundAddress(rows + results[first]);
         low0.intoMemorySegment(ALL, result, LITTLE_ENDIAN);
         high0.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
-        result = boundAddress(slots + resultSlots[firstResult + 1]);
+        result = boundAddress(rows + results[first + 1]);
         low1.intoMemorySegment(ALL, result, LITTLE_ENDIAN);
         high1.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
-        result = boundAddress(slots + resultSlots[firstResult + 2]);
+        result = boundAddress(rows + results[first + 2]);
         low2.intoMemorySegment(ALL, result, LITTLE_ENDIAN);
         high2.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
-        result = boundAddress(slots + resultSlots[firstResult + 3]);
+        result = boundAddress(rows + results[first + 3]);
         low3.intoMemorySegment(ALL, result, LITTLE_ENDIAN);
         high3.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
-        result = boundAddress(slots + resultSlots[firstResult + 4]);
+        result = boundAddress(rows + results[first + 4]);
         low4.intoMemorySegment(ALL, result, LITTLE_ENDIAN);
         high4.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
-        result = boundAddress(slots + resultSlots[firstResult + 5]);
+        result = boundAddress(rows + results[first + 5]);
         low5.intoMemorySegment(ALL, result, LITTLE_ENDIAN);
         high5.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
     }
 
-    /** Has one result per lane. {@code floats} holds the factors, and the sums, which start at their initial values. */
-    static void multiplyRequest(
-            float[] floats, int firstFactor, int factorCount, float[] weights, int firstWeight, int firstSum) {
-        int laneCount = FLOATS.length();
-        FloatVector sum0 = FloatVector.fromArray(FLOATS, floats, firstSum);
-        FloatVector sum1 = FloatVector.fromArray(FLOATS, floats, firstSum + laneCount);
-        FloatVector sum2 = FloatVector.fromArray(FLOATS, floats, firstSum + 2 * laneCount);
-        FloatVector sum3 = FloatVector.fromArray(FLOATS, floats, firstSum + 3 * laneCount);
-        for (int k = 0; k < factorCount; k++) {
-            FloatVector factor = FloatVector.broadcast(FLOATS, floats[firstFactor + k]);
-            int index = firstWeight + k * REQUEST_PANEL_WIDTH;
-            sum0 = factor.fma(FloatVector.fromArray(FLOATS, weights, index), sum0);
-            sum1 = factor.fma(FloatVector.fromArray(FLOATS, weights, index + laneCount), sum1);
-            sum2 = factor.fma(FloatVector.fromArray(FLOATS, weights, index + 2 * laneCount), sum2);
-            sum3 = factor.fma(FloatVector.fromArray(FLOATS, weights, index + 3 * laneCount), sum3);
+    /** Has one result per lane. {@code factors} has offsets from {@code base}. */
+    static void multiplyRequest(long base, int[] factors, long panel, long initial, long results) {
+        FloatVector sum0 = FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial), LITTLE_ENDIAN);
+        FloatVector sum1 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial) + VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sum2 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sum3 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
+        for (int k = 0; k < factors.length; k++) {
+            FloatVector factor = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + factors[k])));
+            long weights = boundAddress(panel + 4L * VECTOR_SIZE * k);
+            sum0 = factor.fma(FloatVector.fromMemorySegment(FLOATS, ALL, weights, LITTLE_ENDIAN), sum0);
+            sum1 = factor.fma(FloatVector.fromMemorySegment(FLOATS, ALL, weights + VECTOR_SIZE, LITTLE_ENDIAN), sum1);
+            sum2 = factor.fma(
+                    FloatVector.fromMemorySegment(FLOATS, ALL, weights + 2L * VECTOR_SIZE, LITTLE_ENDIAN), sum2);
+            sum3 = factor.fma(
+                    FloatVector.fromMemorySegment(FLOATS, ALL, weights + 3L * VECTOR_SIZE, LITTLE_ENDIAN), sum3);
         }
-        sum0.intoArray(floats, firstSum);
-        sum1.intoArray(floats, firstSum + laneCount);
-        sum2.intoArray(floats, firstSum + 2 * laneCount);
-        sum3.intoArray(floats, firstSum + 3 * laneCount);
+        sum0.intoMemorySegment(ALL, boundAddress(results), LITTLE_ENDIAN);
+        sum1.intoMemorySegment(ALL, boundAddress(results) + VECTOR_SIZE, LITTLE_ENDIAN);
+        sum2.intoMemorySegment(ALL, boundAddress(results) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+        sum3.intoMemorySegment(ALL, boundAddress(results) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
     }
 }

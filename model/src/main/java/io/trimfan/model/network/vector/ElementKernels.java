@@ -25,7 +25,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 
 /**
- * The vector forms of {@link Operation}. {@code code} has four slot offsets per instruction: the result and three
+ * The vector forms of {@link Operation}. {@code code} has four offsets from {@code base} per instruction: the result and three
  * operands. Instructions run in order, and a result may replace an operand.
  */
 final class ElementKernels {
@@ -35,14 +35,15 @@ final class ElementKernels {
 
     private ElementKernels() {}
 
-    static void applyArithmetic(Operation operation, long slots, int[] code) {
+    static void applyArithmetic(Operation operation, long base, int[] code) {
         for (int index = 0; index < code.length; index += INSTRUCTION_LENGTH) {
+            long resultSlot = boundAddress(base + code[index]);
+            long slotA = boundAddress(base + code[index + 1]);
+            long slotB = boundAddress(base + code[index + 2]);
             for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE) {
-                long result = boundAddress(slots + code[index]) + offset;
-                FloatVector a = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 1]) + offset, LITTLE_ENDIAN);
-                FloatVector b = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 2]) + offset, LITTLE_ENDIAN);
+                long result = resultSlot + offset;
+                FloatVector a = FloatVector.fromMemorySegment(FLOATS, ALL, slotA + offset, LITTLE_ENDIAN);
+                FloatVector b = FloatVector.fromMemorySegment(FLOATS, ALL, slotB + offset, LITTLE_ENDIAN);
                 // Each case stores its own vector, because C2 may allocate one that several branches assign.
                 switch (operation) {
                     case ADD -> a.add(b).intoMemorySegment(ALL, result, LITTLE_ENDIAN);
@@ -59,17 +60,18 @@ final class ElementKernels {
         }
     }
 
-    static void applyConditional(Operation operation, long slots, int[] code) {
+    static void applyConditional(Operation operation, long base, int[] code) {
         FloatVector zero = FloatVector.broadcast(FLOATS, 0f);
         for (int index = 0; index < code.length; index += INSTRUCTION_LENGTH) {
+            long resultSlot = boundAddress(base + code[index]);
+            long slotA = boundAddress(base + code[index + 1]);
+            long slotB = boundAddress(base + code[index + 2]);
+            long slotC = boundAddress(base + code[index + 3]);
             for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE) {
-                long result = boundAddress(slots + code[index]) + offset;
-                FloatVector a = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 1]) + offset, LITTLE_ENDIAN);
-                FloatVector b = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 2]) + offset, LITTLE_ENDIAN);
-                FloatVector c = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 3]) + offset, LITTLE_ENDIAN);
+                long result = resultSlot + offset;
+                FloatVector a = FloatVector.fromMemorySegment(FLOATS, ALL, slotA + offset, LITTLE_ENDIAN);
+                FloatVector b = FloatVector.fromMemorySegment(FLOATS, ALL, slotB + offset, LITTLE_ENDIAN);
+                FloatVector c = FloatVector.fromMemorySegment(FLOATS, ALL, slotC + offset, LITTLE_ENDIAN);
                 switch (operation) {
                     case MULTIPLY_ADD -> a.fma(b, c).intoMemorySegment(ALL, result, LITTLE_ENDIAN);
                     case RELU -> a.blend(zero, a.lt(zero)).intoMemorySegment(ALL, result, LITTLE_ENDIAN);
@@ -83,11 +85,12 @@ final class ElementKernels {
     }
 
     /** Equals {@code FloatMath.computeExp}. */
-    static void applyExp(long slots, int[] code) {
+    static void applyExp(long base, int[] code) {
         for (int index = 0; index < code.length; index += INSTRUCTION_LENGTH) {
+            long resultSlot = boundAddress(base + code[index]);
+            long slotA = boundAddress(base + code[index + 1]);
             for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE) {
-                FloatVector x = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 1]) + offset, LITTLE_ENDIAN);
+                FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, slotA + offset, LITTLE_ENDIAN);
                 FloatVector shifted = x.fma(LOG2_E, ROUNDING_OFFSET);
                 FloatVector n = shifted.sub(ROUNDING_OFFSET);
                 FloatVector r = n.fma(x.broadcast(-LN2_LOW), n.fma(x.broadcast(-LN2_HIGH), x));
@@ -104,17 +107,18 @@ final class ElementKernels {
                                 .reinterpretAsFloats())
                         .blend(0f, x.lt(MIN_EXP_ARGUMENT))
                         .blend(Float.POSITIVE_INFINITY, x.compare(GT, MAX_EXP_ARGUMENT))
-                        .intoMemorySegment(ALL, boundAddress(slots + code[index]) + offset, LITTLE_ENDIAN);
+                        .intoMemorySegment(ALL, resultSlot + offset, LITTLE_ENDIAN);
             }
         }
     }
 
     /** Equals {@code FloatMath.computeLog}. */
-    static void applyLog(long slots, int[] code) {
+    static void applyLog(long base, int[] code) {
         for (int index = 0; index < code.length; index += INSTRUCTION_LENGTH) {
+            long resultSlot = boundAddress(base + code[index]);
+            long slotA = boundAddress(base + code[index + 1]);
             for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE) {
-                FloatVector x = FloatVector.fromMemorySegment(
-                        FLOATS, ALL, boundAddress(slots + code[index + 1]) + offset, LITTLE_ENDIAN);
+                FloatVector x = FloatVector.fromMemorySegment(FLOATS, ALL, slotA + offset, LITTLE_ENDIAN);
                 VectorMask<Float> isSubnormal = x.lt(Float.MIN_NORMAL);
                 IntVector bits = x.blend(x.mul(1 << MANTISSA_BITS), isSubnormal).reinterpretAsInts();
                 IntVector exponent = bits.sub(SQRT_HALF_BITS).lanewise(ASHR, MANTISSA_BITS);
@@ -131,16 +135,20 @@ final class ElementKernels {
                 x.blend(n.fma(x.broadcast(LN2_HIGH), s.mul(series)), x.lt(Float.POSITIVE_INFINITY))
                         .blend(Float.NaN, x.lt(0f))
                         .blend(Float.NEGATIVE_INFINITY, x.eq(0f))
-                        .intoMemorySegment(ALL, boundAddress(slots + code[index]) + offset, LITTLE_ENDIAN);
+                        .intoMemorySegment(ALL, resultSlot + offset, LITTLE_ENDIAN);
             }
         }
     }
 
-    /** Copies one block of floats. */
-    static void copySlot(long source, long target) {
-        for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE) {
-            FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(source) + offset, LITTLE_ENDIAN)
-                    .intoMemorySegment(ALL, boundAddress(target) + offset, LITTLE_ENDIAN);
+    /** Copies the bytes of a float slot from each {@code addresses[firstColumn + i] + rowOffset} to {@code slots[i]}. */
+    static void copyColumns(long[] addresses, int firstColumn, long rowOffset, long base, int[] slots) {
+        for (int index = 0; index < slots.length; index++) {
+            long source = boundAddress(addresses[firstColumn + index] + rowOffset);
+            long target = boundAddress(base + slots[index]);
+            for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE) {
+                FloatVector.fromMemorySegment(FLOATS, ALL, source + offset, LITTLE_ENDIAN)
+                        .intoMemorySegment(ALL, target + offset, LITTLE_ENDIAN);
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.trimfan.model.network.vector;
 
+import static io.trimfan.model.network.vector.Workspace.BLOCK_ROW_COUNT;
+
 import io.trimfan.model.network.Instruction;
 import io.trimfan.model.network.Operands;
 import io.trimfan.model.network.Program;
@@ -14,6 +16,7 @@ import java.util.Map;
 final class SlotAllocator {
     private record Slot(int offset, Deque<Integer> freeList) {}
 
+    private final MemoryLayout layout;
     private final List<Step> setupSteps;
     private final List<Step> requestSteps;
     private final Map<Integer, Instruction> lastReaderByVariable = new HashMap<>();
@@ -21,10 +24,10 @@ final class SlotAllocator {
     private final Map<Integer, Integer> offsetBySharedOperand = new HashMap<>();
     private final Deque<Integer> freeFloatSlots = new ArrayDeque<>();
     private final Deque<Integer> freeIntegerSlots = new ArrayDeque<>();
-    private int size;
 
     /** Appends the steps that fill a shared operand's slot: to {@code setupSteps} for a literal. */
-    SlotAllocator(Program program, List<Step> setupSteps, List<Step> requestSteps) {
+    SlotAllocator(Program program, MemoryLayout layout, List<Step> setupSteps, List<Step> requestSteps) {
+        this.layout = layout;
         this.setupSteps = setupSteps;
         this.requestSteps = requestSteps;
         for (Instruction instruction : program.candidateStage()) {
@@ -35,18 +38,6 @@ final class SlotAllocator {
             });
         }
         program.outputs().forEach(lastReaderByVariable::remove);
-    }
-
-    /** Returns the bytes of all slots. */
-    int getSize() {
-        return size;
-    }
-
-    /** Returns a slot that is never reused. */
-    int reserveSlot(ScalarType type) {
-        int offset = size;
-        size += Workspace.BLOCK_ROW_COUNT * Workspace.getElementSize(type);
-        return offset;
     }
 
     int assignSlot(int variable, ScalarType type) {
@@ -64,7 +55,7 @@ final class SlotAllocator {
         return offsetBySharedOperand.computeIfAbsent(operand, _ -> {
             int offset = reserveSlot(type);
             (Operands.isLiteral(operand) ? setupSteps : requestSteps)
-                    .add(ElementSteps.createBroadcastStep(operand, type, offset));
+                    .add(ElementSteps.createBroadcastStep(layout.getSharedOffset(operand), type, offset));
             return offset;
         });
     }
@@ -77,5 +68,9 @@ final class SlotAllocator {
                 slot.freeList().push(slot.offset());
             }
         });
+    }
+
+    private int reserveSlot(ScalarType type) {
+        return layout.reserveAligned(BLOCK_ROW_COUNT * Workspace.getElementSize(type));
     }
 }

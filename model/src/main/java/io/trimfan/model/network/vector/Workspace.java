@@ -1,11 +1,13 @@
 package io.trimfan.model.network.vector;
 
+import static io.trimfan.core.NativeMemory.ALL;
+import static io.trimfan.core.NativeMemory.INT;
+import static io.trimfan.core.NativeMemory.LONG;
+import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.trimfan.core.NativeMemory;
 import io.trimfan.core.column.ColumnTile;
-import io.trimfan.model.network.Interpreter;
-import io.trimfan.model.network.Program;
 import io.trimfan.model.network.ScalarType;
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.FloatVector;
@@ -13,8 +15,8 @@ import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mutable state of one thread's scorer. A <em>block</em> is {@link #BLOCK_ROW_COUNT} candidates, and a <em>slot</em>
- * holds one variable of each of them.
+ * The mutable state of one thread's scorer. A <em>block</em> is up to {@link #BLOCK_ROW_COUNT} candidates, and a
+ * <em>slot</em> holds one variable of each of them. The request stage runs as a block of one row.
  */
 final class Workspace {
     /** Two 512-bit vectors. The inputs of a layer of 256 units then fit in the L1 cache. */
@@ -27,15 +29,12 @@ final class Workspace {
             : FloatVector.SPECIES_PREFERRED;
     static final int VECTOR_SIZE = FLOATS.vectorByteSize();
 
-    /** Holds the variables of the request stage. */
-    final Interpreter interpreter;
+    private final MemorySegment memory;
 
-    /** Copies of those variables in the order that a kernel reads them. */
-    final float[] packedFloats;
+    /** The address in the tile of each element that a {@link LoadStep} reads. */
+    final long[] columnAddresses;
 
-    final MemorySegment slots;
-
-    /** The first row of the current block in the tile, and its number of rows. */
+    /** The first row of the current block in the tile. */
     int firstRow;
 
     int rowCount;
@@ -45,21 +44,25 @@ final class Workspace {
 
     private @Nullable ColumnTile tile;
 
-    Workspace(Program program, int packedFloatCount, int slotsSize) {
-        interpreter = new Interpreter(program, input -> {
-            throw new IllegalStateException("feature '%s' is read by a load step"
-                    .formatted(input.feature().name()));
-        });
-        packedFloats = new float[packedFloatCount];
-        slots = NativeMemory.allocateAligned(slotsSize);
+    Workspace(int memorySize, int columnCount) {
+        memory = NativeMemory.allocateAligned(memorySize);
+        columnAddresses = new long[columnCount];
+    }
+
+    /** Returns the address that the offsets of a {@link MemoryLayout} are relative to. */
+    long getBase() {
+        return memory.address();
     }
 
     ColumnTile getTile() {
         return requireNonNull(tile);
     }
 
-    void setTile(ColumnTile newTile) {
+    void startBlock(ColumnTile newTile, int newFirstRow, int newRowCount, long newUndefinedRows) {
         tile = newTile;
+        firstRow = newFirstRow;
+        rowCount = newRowCount;
+        undefinedRows = newUndefinedRows;
     }
 
     static int getElementSize(ScalarType type) {
@@ -68,17 +71,16 @@ final class Workspace {
 
     /** Returns one row of a slot. {@code elementSize} is that of its type. */
     static long readElement(long slot, int row, int elementSize) {
-        return elementSize == Float.BYTES
-                ? NativeMemory.ALL.get(NativeMemory.INT, NativeMemory.boundAddress(slot + (long) row * Float.BYTES))
-                : NativeMemory.ALL.get(NativeMemory.LONG, NativeMemory.boundAddress(slot + (long) row * Long.BYTES));
+        long address = boundAddress(slot + (long) row * elementSize);
+        return elementSize == Float.BYTES ? ALL.get(INT, address) : ALL.get(LONG, address);
     }
 
     static void writeElement(long slot, int row, int elementSize, long value) {
-        long address = NativeMemory.boundAddress(slot + (long) row * elementSize);
+        long address = boundAddress(slot + (long) row * elementSize);
         if (elementSize == Float.BYTES) {
-            NativeMemory.ALL.set(NativeMemory.INT, address, (int) value);
+            ALL.set(INT, address, (int) value);
         } else {
-            NativeMemory.ALL.set(NativeMemory.LONG, address, value);
+            ALL.set(LONG, address, value);
         }
     }
 }
