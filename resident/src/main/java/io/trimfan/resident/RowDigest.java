@@ -44,16 +44,18 @@ public final class RowDigest {
     private void sumProducts(long[] ids, long[] revisions, int rowCount, int shift) {
         long low = 0;
         long high = 0;
+        // The carries out of the low word follow from the sum of its terms' high halves.
+        long middle = 0;
         for (int row = 0; row < rowCount; row++) {
             long first = ids[row] + KEYS[2 * row + shift];
             long second = revisions[row] + KEYS[2 * row + shift + 1];
             long product = first * second;
-            long sum = low + product;
-            long carry = ((low & product) | ((low | product) & ~sum)) >>> (Long.SIZE - 1);
-            high += Math.unsignedMultiplyHigh(first, second) + carry;
-            low = sum;
+            low += product;
+            middle += product >>> Integer.SIZE;
+            high += Math.unsignedMultiplyHigh(first, second);
         }
+        long lowHalves = low - (middle << Integer.SIZE);
         sums[shift] = low;
-        sums[shift + 1] = high;
+        sums[shift + 1] = high + ((middle + (lowHalves >>> Integer.SIZE)) >>> Integer.SIZE);
     }
 }

@@ -18,6 +18,7 @@ final class LinearScorer implements BatchScorer {
     private final LinearColumns columns;
     private final float bias;
     private final Link link;
+    private final ListAdder listAdder = new ListAdder();
     private final MemorySegment sums = NativeMemory.allocateAligned(FLOATS_SIZE);
     private final MemorySegment convertedValues = NativeMemory.allocateAligned(FLOATS_SIZE);
 
@@ -75,7 +76,7 @@ final class LinearScorer implements BatchScorer {
         ValueType type = columns.types[fromColumn];
         if (type == null) {
             for (int column = fromColumn; column < toColumn; column++) {
-                ScalarKernels.addLists(tile, columns.terms[column], sums.address());
+                listAdder.addLists(tile, columns.terms[column], sums.address());
             }
         } else if (!hasNulls) {
             addValues(type, addresses, columns.weights, fromColumn, toColumn, sums, tile.getRowCount());

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 /**
  * A float32 ensemble compiled for {@link WordTreeScorer}. Immutable.
  *
- * <p>A row's candidates for its leaf are the bits of an int, from the highest. Each split whose comparison holds clears the
+ * <p>A row's candidates for its leaf are the bits of an int, from the lowest. Each split whose comparison holds clears the
  * leaves of its other child, in any order, and the first remaining leaf is the row's. A tree with too many leaves becomes several
  * <em>subtrees</em>. The splits above one are its <em>guards</em>, which send other rows to a last leaf of -0.0. Adding that
  * changes no sum.
@@ -25,7 +25,7 @@ final class MaskTrees {
     /** {@link WordKernels#addTrees} selects a leaf's value from at most four vectors. */
     static final int MAX_LEAF_COUNT = Math.min(Integer.SIZE, 4 * Species.INT_LANE_COUNT);
 
-    static final int GUARD_LEAF = 1 << (Integer.SIZE - MAX_LEAF_COUNT);
+    static final int GUARD_LEAF = 1 << (MAX_LEAF_COUNT - 1);
     static final int LEAF_TABLE_SIZE = MAX_LEAF_COUNT * Float.BYTES;
 
     /** In larger trees, {@link ScanTreeScorer} gains more by skipping the subtrees that no row reaches. */
@@ -136,6 +136,11 @@ final class MaskTrees {
         return leafCount + Math.min(guardCount, 1) <= MAX_LEAF_COUNT;
     }
 
+    /** The kernel indexes a subtree's values by the biased exponent of {@code 2^leaf}. */
+    private static int getValueIndex(int leaf) {
+        return (leaf + Float.MAX_EXPONENT) % MAX_LEAF_COUNT;
+    }
+
     private void addSubtrees(int node, List<Guard> guards) {
         if (!fitsSubtree(countLeaves(node), guards.size())) {
             for (int outcome = 0; outcome <= 1; outcome++) {
@@ -153,7 +158,7 @@ final class MaskTrees {
         if (!guards.isEmpty()) {
             subtree.guardLeaf = GUARD_LEAF;
             subtree.leaves |= GUARD_LEAF;
-            subtree.values[MAX_LEAF_COUNT - 1] = -0.0f;
+            subtree.values[getValueIndex(MAX_LEAF_COUNT - 1)] = -0.0f;
             guards.forEach(this::addGuard);
         }
     }
@@ -170,8 +175,8 @@ final class MaskTrees {
     /** Numbers the leaves below {@code node}, adds its splits, and returns those leaves. */
     private int addNode(int node, Subtree subtree) {
         if (isLeaf(node)) {
-            subtree.values[subtree.leafCount] = (float) Double.longBitsToDouble(nodes.getOperand(node));
-            return Integer.MIN_VALUE >>> subtree.leafCount++;
+            subtree.values[getValueIndex(subtree.leafCount)] = (float) Double.longBitsToDouble(nodes.getOperand(node));
+            return 1 << subtree.leafCount++;
         }
         int highOutcome = isRowSplit(node) ? getHighOutcome(node) : 1;
         int low = addNode(nodes.getChild(node, 1 - highOutcome), subtree);

@@ -3,10 +3,7 @@ package io.trimfan.model.vector;
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.FLOAT;
 import static io.trimfan.core.NativeMemory.LONG;
-import static io.trimfan.core.NativeMemory.boundAddress;
-import static java.util.Objects.requireNonNull;
 
-import io.trimfan.core.column.ColumnTile;
 import io.trimfan.model.Link;
 
 /** The scalar loops over the rows of a linear model. Like the vector loops, C2 compiles each of them only once. */
@@ -43,31 +40,6 @@ final class ScalarKernels {
                 long sum = sums + (long) row * Float.BYTES;
                 ALL.set(FLOAT, sum, ALL.get(FLOAT, sum) + weights[column] * (float) Double.longBitsToDouble(bits));
             }
-        }
-    }
-
-    /** Adds the bucket weights of each row's ID list to its sum. */
-    static void addLists(ColumnTile tile, LinearTerm term, long sums) {
-        BucketWeights weights = requireNonNull(term.bucketWeights);
-        int featureIndex = term.featureIndex;
-        int valueIndex = 0;
-        long presence = 0;
-        for (int row = 0; row < tile.getRowCount(); row++) {
-            if (row % Long.SIZE == 0) {
-                presence = tile.getPresenceWord(featureIndex, row / Long.SIZE);
-            }
-            long sumAddress = boundAddress(sums + (long) row * Float.BYTES);
-            float sum = ALL.get(FLOAT, sumAddress);
-            if ((presence & (1L << row)) == 0) {
-                sum += term.nullValue;
-            } else {
-                sum = weights.addList(
-                        tile.getListAddress(featureIndex, valueIndex),
-                        tile.getListLength(featureIndex, valueIndex),
-                        sum);
-                valueIndex++;
-            }
-            ALL.set(FLOAT, sumAddress, sum);
         }
     }
 }

@@ -9,22 +9,23 @@ import static io.trimfan.core.column.WordLayout.getColumnOffset;
 import static io.trimfan.core.column.WordLayout.getShift;
 import static io.trimfan.model.vector.Species.FLOATS;
 import static io.trimfan.model.vector.Species.INTS;
+import static io.trimfan.model.vector.Species.INT_LANE_COUNT;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.AND;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.I2F;
-import static jdk.incubator.vector.VectorOperators.LEADING_ZEROS_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import io.trimfan.core.column.WordLayout;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 
 /**
- * The vector loops over one block of word columns. The linear ones equal those of {@link LinearKernels}, and treat a word above
- * {@code maxWord} as null. The loops share no helper method, because C2 allocates the vectors of one that it does not inline.
+ * The vector loops over one block of word columns, or over one strip of it. The linear ones equal those of {@link LinearKernels}.
+ * The loops share no helper method, because C2 allocates the vectors of one that it does not inline.
  */
 final class WordKernels {
     private static final long VECTOR_SIZE = Species.BIT_SIZE / Byte.SIZE;
@@ -84,12 +85,9 @@ final class WordKernels {
         sum3.intoMemorySegment(ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
     }
 
-    static void addIntegers(
-            long strip, int[] locations, LinearColumns columns, int from, int to, int maxWord, long sums) {
+    static void addIntegers(long strip, int[] locations, LinearColumns columns, int from, int to, long sums) {
         int paddingBitCount = WordLayout.getPaddingBitCount(columns.terms[from].type.getByteWidth());
-        IntVector maxWords = IntVector.broadcast(INTS, maxWord);
         float[] weights = columns.weights;
-        float[] nullValues = columns.nullValues;
         long target = boundAddress(sums);
         FloatVector sum0 = FloatVector.fromMemorySegment(FLOATS, ALL, target, LITTLE_ENDIAN);
         FloatVector sum1 = FloatVector.fromMemorySegment(FLOATS, ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
@@ -97,35 +95,30 @@ final class WordKernels {
         FloatVector sum3 = FloatVector.fromMemorySegment(FLOATS, ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
         for (int column = from; column != to; column++) {
             FloatVector weight = FloatVector.broadcast(FLOATS, weights[column]);
-            FloatVector nullValue = FloatVector.broadcast(FLOATS, nullValues[column]);
             long address = boundAddress(strip + getColumnOffset(locations[column]));
             int shift = getShift(locations[column]);
-            IntVector words0 = IntVector.fromMemorySegment(INTS, ALL, address, LITTLE_ENDIAN);
-            IntVector words1 = IntVector.fromMemorySegment(INTS, ALL, address + VECTOR_SIZE, LITTLE_ENDIAN);
-            IntVector words2 = IntVector.fromMemorySegment(INTS, ALL, address + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
-            IntVector words3 = IntVector.fromMemorySegment(INTS, ALL, address + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
-            sum0 = ((FloatVector) words0.lanewise(LSHL, shift)
+            sum0 = ((FloatVector) IntVector.fromMemorySegment(INTS, ALL, address, LITTLE_ENDIAN)
+                            .lanewise(LSHL, shift)
                             .lanewise(ASHR, paddingBitCount)
                             .convert(I2F, 0))
-                    .blend(nullValue, words0.compare(GT, maxWords).cast(FLOATS))
                     .mul(weight)
                     .add(sum0);
-            sum1 = ((FloatVector) words1.lanewise(LSHL, shift)
+            sum1 = ((FloatVector) IntVector.fromMemorySegment(INTS, ALL, address + VECTOR_SIZE, LITTLE_ENDIAN)
+                            .lanewise(LSHL, shift)
                             .lanewise(ASHR, paddingBitCount)
                             .convert(I2F, 0))
-                    .blend(nullValue, words1.compare(GT, maxWords).cast(FLOATS))
                     .mul(weight)
                     .add(sum1);
-            sum2 = ((FloatVector) words2.lanewise(LSHL, shift)
+            sum2 = ((FloatVector) IntVector.fromMemorySegment(INTS, ALL, address + 2 * VECTOR_SIZE, LITTLE_ENDIAN)
+                            .lanewise(LSHL, shift)
                             .lanewise(ASHR, paddingBitCount)
                             .convert(I2F, 0))
-                    .blend(nullValue, words2.compare(GT, maxWords).cast(FLOATS))
                     .mul(weight)
                     .add(sum2);
-            sum3 = ((FloatVector) words3.lanewise(LSHL, shift)
+            sum3 = ((FloatVector) IntVector.fromMemorySegment(INTS, ALL, address + 3 * VECTOR_SIZE, LITTLE_ENDIAN)
+                            .lanewise(LSHL, shift)
                             .lanewise(ASHR, paddingBitCount)
                             .convert(I2F, 0))
-                    .blend(nullValue, words3.compare(GT, maxWords).cast(FLOATS))
                     .mul(weight)
                     .add(sum3);
         }
@@ -135,6 +128,25 @@ final class WordKernels {
         sum3.intoMemorySegment(ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
     }
 
+    /** A null must be {@link WordLayout#NULL_WORD}. */
+    static void addNullableBytes(long block, int[] locations, LinearColumns columns, int from, int to, long sums) {
+        for (int column = from; column != to; column++) {
+            FloatVector weight = FloatVector.broadcast(FLOATS, columns.weights[column]);
+            FloatVector nullValue = FloatVector.broadcast(FLOATS, columns.nullValues[column]);
+            long address = boundAddress(block + getColumnOffset(locations[column]));
+            for (int offset = 0; offset < COLUMN_SIZE; offset += (int) VECTOR_SIZE) {
+                long sum = boundAddress(sums) + offset;
+                IntVector words = IntVector.fromMemorySegment(INTS, ALL, address + offset, LITTLE_ENDIAN);
+                ((FloatVector) words.lanewise(ASHR, Integer.SIZE - Byte.SIZE).convert(I2F, 0))
+                        .blend(nullValue, words.eq(WordLayout.NULL_WORD).cast(FLOATS))
+                        .mul(weight)
+                        .add(FloatVector.fromMemorySegment(FLOATS, ALL, sum, LITTLE_ENDIAN))
+                        .intoMemorySegment(ALL, sum, LITTLE_ENDIAN);
+            }
+        }
+    }
+
+    /** A word above {@code maxWord} is null. */
     static void addFloat16(
             long block, int[] locations, LinearColumns columns, int from, int to, int maxWord, long sums) {
         IntVector maxWords = IntVector.broadcast(INTS, maxWord);
@@ -213,17 +225,31 @@ final class WordKernels {
 
             long values = boundAddress(ALL.get(LONG, subtree + LEAF_VALUES_OFFSET));
             for (int offset = 0; offset < STRIP_SIZE; offset += (int) VECTOR_SIZE) {
-                IntVector leaf = IntVector.fromMemorySegment(INTS, ALL, masks + offset, LITTLE_ENDIAN)
-                        .lanewise(LEADING_ZEROS_COUNT);
-                IntVector value = leaf.selectFrom(
-                        IntVector.fromMemorySegment(INTS, ALL, values, LITTLE_ENDIAN),
-                        IntVector.fromMemorySegment(INTS, ALL, values + VECTOR_SIZE, LITTLE_ENDIAN));
-                if (MaskTrees.LEAF_TABLE_SIZE > 2 * VECTOR_SIZE) {
-                    value = value.blend(
-                            leaf.selectFrom(
-                                    IntVector.fromMemorySegment(INTS, ALL, values + 2 * VECTOR_SIZE, LITTLE_ENDIAN),
-                                    IntVector.fromMemorySegment(INTS, ALL, values + 3 * VECTOR_SIZE, LITTLE_ENDIAN)),
-                            leaf.compare(GT, 2 * Species.INT_LANE_COUNT - 1));
+                IntVector leaves = IntVector.fromMemorySegment(INTS, ALL, masks + offset, LITTLE_ENDIAN);
+                // The exponent of the lowest set bit. AVX2 cannot count zeros.
+                IntVector index = leaves.and(leaves.neg())
+                        .convert(I2F, 0)
+                        .reinterpretAsInts()
+                        .lanewise(LSHR, Float.PRECISION - 1);
+                IntVector value;
+                if (MaskTrees.LEAF_TABLE_SIZE == 2 * VECTOR_SIZE) {
+                    value = index.selectFrom(
+                            IntVector.fromMemorySegment(INTS, ALL, values, LITTLE_ENDIAN),
+                            IntVector.fromMemorySegment(INTS, ALL, values + VECTOR_SIZE, LITTLE_ENDIAN));
+                } else {
+                    VectorMask<Integer> isOdd = index.and(INT_LANE_COUNT).eq(INT_LANE_COUNT);
+                    IntVector low = index.selectFrom(IntVector.fromMemorySegment(INTS, ALL, values, LITTLE_ENDIAN))
+                            .blend(
+                                    index.selectFrom(IntVector.fromMemorySegment(
+                                            INTS, ALL, values + VECTOR_SIZE, LITTLE_ENDIAN)),
+                                    isOdd);
+                    IntVector high = index.selectFrom(
+                                    IntVector.fromMemorySegment(INTS, ALL, values + 2 * VECTOR_SIZE, LITTLE_ENDIAN))
+                            .blend(
+                                    index.selectFrom(IntVector.fromMemorySegment(
+                                            INTS, ALL, values + 3 * VECTOR_SIZE, LITTLE_ENDIAN)),
+                                    isOdd);
+                    value = low.blend(high, index.and(2 * INT_LANE_COUNT).eq(2 * INT_LANE_COUNT));
                 }
                 long sum = boundAddress(sums) + offset;
                 value.reinterpretAsFloats()

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 final class WordLinearScorer extends WordScorer {
     private final LinearColumns columns;
     private final float bias;
+    private final ListAdder listAdder = new ListAdder();
     private final int[] locations;
 
     /** The nullable float32 columns, which their kernel resets, and the other nullable ones. */
@@ -74,20 +75,22 @@ final class WordLinearScorer extends WordScorer {
 
     private void addRun(long block, ColumnTile tile, int from, int to, long sums) {
         ValueType type = columns.types[from];
-        int maxWord = columns.terms[from].nullable ? WordLayout.NULL_WORD - 1 : Integer.MAX_VALUE;
+        boolean nullable = columns.terms[from].nullable;
         if (type == null) {
             for (int column = from; column < to; column++) {
-                ScalarKernels.addLists(tile, columns.terms[column], sums);
+                listAdder.addLists(tile, columns.terms[column], sums);
             }
         } else if (type == ValueType.FLOAT16) {
+            int maxWord = nullable ? WordLayout.NULL_WORD - 1 : Integer.MAX_VALUE;
             WordKernels.addFloat16(block, locations, columns, from, to, maxWord, sums);
+        } else if (nullable && type != ValueType.FLOAT32) {
+            WordKernels.addNullableBytes(block, locations, columns, from, to, sums);
         } else {
             for (int strip = 0; strip < tile.getRowCount() * Integer.BYTES; strip += WordKernels.STRIP_SIZE) {
                 if (type == ValueType.FLOAT32) {
-                    WordKernels.addFloat32(
-                            block + strip, locations, columns, from, to, columns.terms[from].nullable, sums + strip);
+                    WordKernels.addFloat32(block + strip, locations, columns, from, to, nullable, sums + strip);
                 } else {
-                    WordKernels.addIntegers(block + strip, locations, columns, from, to, maxWord, sums + strip);
+                    WordKernels.addIntegers(block + strip, locations, columns, from, to, sums + strip);
                 }
             }
         }

@@ -95,6 +95,11 @@ final class RowLayout {
         return (valueCount + ENTRY_GROUP_LENGTH - 1) & -ENTRY_GROUP_LENGTH;
     }
 
+    static int countGroups(int valueCount) {
+        // Unlike a division, this has no correction for a negative count.
+        return padEntryCount(valueCount) >> Integer.numberOfTrailingZeros(ENTRY_GROUP_LENGTH);
+    }
+
     static int alignToLine(int size) {
         return (size + Prefetch.CACHE_LINE_SIZE - 1) & -Prefetch.CACHE_LINE_SIZE;
     }

@@ -44,6 +44,9 @@ final class SparsePart implements RowPart {
     /** The offset in a block of the first feature's word column. The other features follow it. */
     private int wordColumnOffset;
 
+    /** The offset in a block of the list of {@link ScatterKernels}. */
+    private int listOffset;
+
     SparsePart(RowLayout.Section section, Set<Feature> readFeatures, ColumnTile tile) {
         this.section = section;
         this.tile = tile;
@@ -95,6 +98,7 @@ final class SparsePart implements RowPart {
 
     @Override
     public void assignColumns(WordLayout wordLayout) {
+        listOffset = wordLayout.addBytes(ScatterKernels.getListSize(featureIndexes.length));
         wordColumnOffset = wordLayout.addBytes((long) featureIndexes.length * WordLayout.COLUMN_SIZE);
         for (int index = 0; index < featureIndexes.length; index++) {
             if (featureIndexes[index] >= 0) {
@@ -108,12 +112,14 @@ final class SparsePart implements RowPart {
         long columns = words + wordColumnOffset;
         int orderMask = ordered ? WordLayout.getOrderMask(section.width()) : 0;
         unreadColumns.fillColumns(columns);
+        long list = words + listOffset;
+        long listEnd = ScatterKernels.listGroups(block.cursors, block.rowCount, section.width(), list);
         if (section.width() != Integer.BYTES) {
-            ScatterKernels.scatterNarrowValues(block.cursors, block.rowCount, columns, section.width(), orderMask);
+            ScatterKernels.scatterNarrowValues(list, listEnd, columns, section.width(), orderMask);
         } else if (ordered) {
-            ScatterKernels.scatterOrderedWords(block.cursors, block.rowCount, columns);
+            ScatterKernels.scatterOrderedWords(list, listEnd, columns);
         } else {
-            ScatterKernels.scatterWords(block.cursors, block.rowCount, columns);
+            ScatterKernels.scatterWords(list, listEnd, columns);
         }
         block.unreadBytes += (long) ScatterKernels.countValues(columns, unreadIndexes) * section.width();
     }
