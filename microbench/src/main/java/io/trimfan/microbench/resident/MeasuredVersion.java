@@ -9,6 +9,7 @@ import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.ModelSpec;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnBatch;
+import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.PayloadBuilder;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.value.FeatureValue;
@@ -43,6 +44,39 @@ final class MeasuredVersion {
     /** One user's payloads of the first frame's rows. */
     private record Request(MemorySegment resident, MemorySegment withInlineRows, MemorySegment plain) {}
 
+    /** Hides that a batch also has word columns. */
+    private record TilesOnly(TiledBatch batch) implements TiledBatch {
+        @Override
+        public Signature getSignature() {
+            return batch.getSignature();
+        }
+
+        @Override
+        public int getRowCount() {
+            return batch.getRowCount();
+        }
+
+        @Override
+        public int getPreferredTileRowCount() {
+            return batch.getPreferredTileRowCount();
+        }
+
+        @Override
+        public ColumnTile loadTile(int firstRow, int maxRowCount) {
+            return batch.loadTile(firstRow, maxRowCount);
+        }
+
+        @Override
+        public void setProgressListener(Runnable listener) {
+            batch.setProgressListener(listener);
+        }
+
+        @Override
+        public void reportProgress() {
+            batch.reportProgress();
+        }
+    }
+
     private final Signature signature;
     private final List<RowTable> tables;
     private final ResidentDecoder decoder;
@@ -54,6 +88,7 @@ final class MeasuredVersion {
     private final long[] ids = new long[ROW_COUNT];
     private final long[] revisions = new long[ROW_COUNT];
     private final float[] scores = new float[ROW_COUNT];
+    private boolean usesTiles;
 
     /** Checks each kind of payload of {@code firstFrame} against the reference scorer, for some users. */
     MeasuredVersion(ModelSpec spec, SampleData data, List<RowTable> tables, TableMemory memory, int[] firstFrame) {
@@ -111,6 +146,14 @@ final class MeasuredVersion {
         return System.nanoTime() - startNanos;
     }
 
+    /** Equals {@link #timeResidentFrame} with the scorers of plain frames, as for a model that word columns do not support. */
+    long timeTiledFrame(int frame, int[] ordinals) {
+        usesTiles = true;
+        long nanos = timeResidentFrame(frame, ordinals, false);
+        usesTiles = false;
+        return nanos;
+    }
+
     long timePlainFrame(int frame) {
         MemorySegment payload = receivePayload(requests.get(frame % requests.size()).plain);
         long startNanos = System.nanoTime();
@@ -126,9 +169,13 @@ final class MeasuredVersion {
             values.putAll(rows.get(row).values());
             expected[row] = ReferenceScorer.scoreRow(model, values);
         }
-        for (int kind = 0; kind < 3; kind++) {
+        for (int kind = 0; kind < 4; kind++) {
             Arrays.fill(scores, Float.NaN);
-            var _ = kind == 2 ? timePlainFrame(user) : timeResidentFrame(user, ordinals, kind == 1);
+            var _ = switch (kind) {
+                case 0, 1 -> timeResidentFrame(user, ordinals, kind == 1);
+                case 2 -> timeTiledFrame(user, ordinals);
+                default -> timePlainFrame(user);
+            };
             checkState(Arrays.equals(scores, expected), "payload kind=%s has wrong scores for user=%s", kind, user);
         }
     }
@@ -138,7 +185,7 @@ final class MeasuredVersion {
     }
 
     private float[] scoreBatch(TiledBatch batch) {
-        scorer.scoreBatch(batch, scores);
+        scorer.scoreBatch(usesTiles ? new TilesOnly(batch) : batch, scores);
         return scores;
     }
 }

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 /**
  * A leaf's time from a received payload to its scores, with all of a workload's candidates resident, and the time to load them.
  * The cases are: the workload's popularity; uniform popularity; 60 inline rows; a canary that adds 30 features in a second table
- * and removes 10; and plain frames. Figures are medians per model, and their mean over the workload's partitions.
+ * and removes 10; tiles instead of word columns; and plain frames. Figures are medians per model, and their mean over the workload's partitions.
  *
  * <p>Arguments: a workload file, and optionally the indexes of the models to measure. The system properties {@code cases}
  * and {@code rounds} narrow or lengthen a run for a profiler.
@@ -46,8 +46,9 @@ public final class ResidentFrameMeasurement {
     /** The first round of frames is not recorded. */
     private static final int ROUND_COUNT = Integer.getInteger("rounds", 4);
 
-    private static final List<String> CASES = List.of(
-            System.getProperty("cases", "popular,uniform,inline,canary,plain").split(",", -1));
+    private static final List<String> CASES =
+            List.of(System.getProperty("cases", "popular,uniform,inline,canary,tiles,plain")
+                    .split(",", -1));
 
     private static final List<String> COLUMNS =
             Stream.concat(CASES.stream(), Stream.of("load s", "B/row")).toList();
@@ -118,11 +119,18 @@ public final class ResidentFrameMeasurement {
             MeasuredVersion canary =
                     new MeasuredVersion(canarySpec, data, List.of(base, added), memory, uniformFrames[0]);
             Map<String, IntToLongFunction> cases = Map.of(
-                    "popular", frame -> stable.timeResidentFrame(frame, popularFrames[frame], false),
-                    "uniform", frame -> stable.timeResidentFrame(frame, uniformFrames[frame], false),
-                    "inline", frame -> stable.timeResidentFrame(frame, popularFrames[frame], true),
-                    "canary", frame -> canary.timeResidentFrame(frame, popularFrames[frame], false),
-                    "plain", stable::timePlainFrame);
+                    "popular",
+                    frame -> stable.timeResidentFrame(frame, popularFrames[frame], false),
+                    "uniform",
+                    frame -> stable.timeResidentFrame(frame, uniformFrames[frame], false),
+                    "inline",
+                    frame -> stable.timeResidentFrame(frame, popularFrames[frame], true),
+                    "canary",
+                    frame -> canary.timeResidentFrame(frame, popularFrames[frame], false),
+                    "tiles",
+                    frame -> stable.timeTiledFrame(frame, popularFrames[frame]),
+                    "plain",
+                    stable::timePlainFrame);
             double[] medians = measureCases(CASES.stream()
                     .map(name -> requireNonNull(cases.get(name), name))
                     .toList());

@@ -7,7 +7,6 @@ import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.trimfan.core.NativeMemory;
-import io.trimfan.core.Prefetch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
@@ -33,6 +32,10 @@ final class RowFinder {
     private long[] rows = new long[0];
     private long[] tails = new long[0];
 
+    /** The headers of the rows that have an overflow area. */
+    private long[] overflowHeaders = new long[0];
+
+    private int overflowCount;
     private int slotSize;
     private long tailRequiredBytes;
 
@@ -58,6 +61,7 @@ final class RowFinder {
         if (rows.length < rowCount) {
             rows = new long[frame.getOrdinals().length];
             tails = new long[rows.length];
+            overflowHeaders = new long[rows.length];
         }
         SlotDirectory directory = table.getDirectory();
         slotSize = directory.getTypicalStride();
@@ -65,6 +69,7 @@ final class RowFinder {
             return false;
         }
         tailRequiredBytes = 0;
+        overflowCount = 0;
         // Each header is read while it is in the L1 cache, and its page in the TLB.
         for (int row = 0; row < rowCount; row += WordLayout.ROW_COUNT) {
             int endRow = Math.min(rowCount, row + WordLayout.ROW_COUNT);
@@ -73,6 +78,7 @@ final class RowFinder {
                 return false;
             }
         }
+        RowPrefetcher.loadOverflowAreas(overflowHeaders, overflowCount);
         return true;
     }
 
@@ -127,7 +133,8 @@ final class RowFinder {
         long offset = headerOffset;
         boolean[] matches = tagMatches;
         long totalBytes = 0;
-        float sum = 0;
+        long[] overflows = overflowHeaders;
+        int overflowEnd = overflowCount;
         for (int row = firstRow; row < endRow; row++) {
             long header = boundAddress(rowAddresses[row] + offset);
             // In a slot, this load is aligned, and so atomic.
@@ -140,14 +147,14 @@ final class RowFinder {
             revisions[row] = ALL.get(LONG, header + RowLayout.REVISION_OFFSET);
             int requiredBytes = ALL.get(INT, header + RowLayout.REQUIRED_BYTES_OFFSET);
             totalBytes += requiredBytes & ~RowLayout.OVERFLOW_FLAG;
-            long tail = header + RowLayout.HEADER_SIZE;
-            if (requiredBytes < 0) {
-                tail = ALL.get(LONG, header + RowLayout.OVERFLOW_ADDRESS_OFFSET);
-                sum += RowPrefetcher.loadTail(tail, ALL.get(INT, header + RowLayout.OVERFLOW_SIZE_OFFSET));
-            }
-            tailAddresses[row] = tail;
+            // There is no branch on a row without an overflow area, whose entry the next row overwrites.
+            long overflowMask = requiredBytes >> (Integer.SIZE - 1);
+            long area = ALL.get(LONG, header + RowLayout.OVERFLOW_ADDRESS_OFFSET);
+            tailAddresses[row] = (area & overflowMask) | ((header + RowLayout.HEADER_SIZE) & ~overflowMask);
+            overflows[overflowEnd] = header;
+            overflowEnd -= (int) overflowMask;
         }
-        Prefetch.consumeSum(Float.floatToRawIntBits(sum));
+        overflowCount = overflowEnd;
         tailRequiredBytes += totalBytes;
         return true;
     }

@@ -2,6 +2,8 @@ package io.trimfan.resident.table;
 
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.FLOAT;
+import static io.trimfan.core.NativeMemory.INT;
+import static io.trimfan.core.NativeMemory.LONG;
 import static io.trimfan.core.NativeMemory.boundAddress;
 
 import io.trimfan.core.Prefetch;
@@ -69,15 +71,21 @@ final class RowPrefetcher {
         return (char) Math.min(line * Prefetch.CACHE_LINE_SIZE, maxOffset);
     }
 
-    /** Loads the start of an overflow area, and returns a term of the sum for {@link Prefetch#consumeSum}. */
-    static float loadTail(long tail, int size) {
-        long address = boundAddress(tail);
-        return ALL.get(FLOAT, address)
-                + ALL.get(FLOAT, address + clampOffset(1, size))
-                + ALL.get(FLOAT, address + clampOffset(2, size))
-                + ALL.get(FLOAT, address + clampOffset(3, size))
-                + ALL.get(FLOAT, address + clampOffset(4, size))
-                + ALL.get(FLOAT, address + clampOffset(5, size));
+    /** Loads the first lines of the overflow area of the row with each of {@code headers}. */
+    static void loadOverflowAreas(long[] headers, int count) {
+        float sum = 0;
+        for (int index = 0; index != count; index++) {
+            long header = boundAddress(headers[index]);
+            long area = boundAddress(ALL.get(LONG, header + RowLayout.OVERFLOW_ADDRESS_OFFSET));
+            int size = ALL.get(INT, header + RowLayout.OVERFLOW_SIZE_OFFSET);
+            sum += ALL.get(FLOAT, area)
+                    + ALL.get(FLOAT, area + clampOffset(1, size))
+                    + ALL.get(FLOAT, area + clampOffset(2, size))
+                    + ALL.get(FLOAT, area + clampOffset(3, size))
+                    + ALL.get(FLOAT, area + clampOffset(4, size))
+                    + ALL.get(FLOAT, area + clampOffset(5, size));
+        }
+        Prefetch.consumeSum(Float.floatToRawIntBits(sum));
     }
 
     static void loadStrided(long firstLine, int stride, int count) {
