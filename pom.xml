@@ -9,7 +9,6 @@
 
   <modules>
     <module>core</module>
-    <module>reuse</module>
     <module>resident</module>
     <module>model</module>
     <module>node</module>

@@ -24,11 +24,6 @@
     </dependency>
     <dependency>
       <groupId>io.trimfan</groupId>
-      <artifactId>trimfan-reuse</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-leaf</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -25,7 +25,6 @@ class ArchitectureTest {
             core           | core
             api            | api
             client         | api
-            reuse          | core
             resident       | core
             stream         | core node transport resident
             publisher      | core node registry transport store resident stream

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The {@link NativeMemory} addresses of the columns of consecutive rows. This is all that a scorer sees of a frame, whether
- * the values are in its payload or come from a row cache. Reusable; not thread-safe.
+ * the values are in its payload or come from a row table. Reusable; not thread-safe.
  *
  * <p>A column has only its non-null values, back to back. A user or context column has one row.
  */

@@ -2,7 +2,7 @@ package io.trimfan.core.column;
 
 /**
  * A batch of row-major origin, for which blocks of word columns cost less than tiles: no element is narrowed, and no column is
- * compacted. See {@link WordLayout} and journal/fused-scoring.md. Not thread-safe.
+ * compacted. See {@link WordLayout} and journal/resident-tables.md. Not thread-safe.
  */
 public interface WordBatch extends TiledBatch {
     /** Returns the same instance for every call. It locates only the features that {@link WordLayout#supportsFeature} accepts. */

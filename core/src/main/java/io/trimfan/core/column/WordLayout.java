@@ -3,6 +3,7 @@ package io.trimfan.core.column;
 import static io.trimfan.core.NativeMemory.ALL;
 import static io.trimfan.core.NativeMemory.INT;
 
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -31,13 +32,13 @@ public final class WordLayout {
     private final int[] elementStrides;
     private int blockSize;
 
-    /** Starts a layout whose first {@code packedColumnCount} columns, at least 1, are for {@link #setPackedOffset}. */
-    public WordLayout(Signature signature, int packedColumnCount) {
+    public WordLayout(Signature signature) {
         features = signature.getFeatures().toArray(Feature[]::new);
         offsets = new int[features.length];
         elementStrides = new int[features.length];
         columnOffsets = new int[features.length];
-        blockSize = packedColumnCount * COLUMN_SIZE;
+        // A kernel may load from a few bytes before a column.
+        blockSize = Prefetch.CACHE_LINE_SIZE;
     }
 
     public static boolean supportsSignature(Signature signature) {
@@ -77,19 +78,15 @@ public final class WordLayout {
         return word ^ ((word >> (Integer.SIZE - 1)) & orderMask);
     }
 
-    /** Appends {@code size} bytes, a multiple of a cache line, for the caller to use. Returns their offset in a block. */
+    /** Appends {@code size} bytes for the caller to use. Returns their offset in a block, which is at a cache line. */
     public int addBytes(long size) {
         int offset = blockSize;
-        blockSize = Math.toIntExact(blockSize + size);
+        blockSize =
+                Math.toIntExact(blockSize + Math.ceilDiv(size, Prefetch.CACHE_LINE_SIZE) * Prefetch.CACHE_LINE_SIZE);
         return offset;
     }
 
-    /** Locates a non-nullable feature whose elements are contiguous from byte {@code offset} of the words of a row. */
-    public void setPackedOffset(int featureIndex, int offset) {
-        setPackedOffset(featureIndex, 0, offset);
-    }
-
-    /** Equals the other overload for consecutive columns from {@code columnOffset} of a block. */
+    /** Locates a non-nullable feature whose elements are contiguous from byte {@code offset} of a row's words, in the columns from {@code columnOffset}. */
     public void setPackedOffset(int featureIndex, int columnOffset, int offset) {
         columnOffsets[featureIndex] = columnOffset;
         offsets[featureIndex] = offset;

@@ -15,8 +15,6 @@ import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.InlineFeatures;
-import io.trimfan.model.Model;
-import io.trimfan.model.importer.ModelImporter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,7 +26,7 @@ final class RequestPool {
     static final int SNAPSHOT_COUNT = 1_024;
 
     private static final int USER_COUNT = 1_024;
-    static final int CANDIDATE_COUNT = 400_000;
+    private static final int CANDIDATE_COUNT = 400_000;
     private static final int DISTINCT_CONTENT_COUNT = 16_384;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -55,15 +53,6 @@ final class RequestPool {
                 .mapToObj(index ->
                         models.getModel(index, ModelGenerator.INITIAL_VERSION).getFeatures())
                 .map(features -> GeneratedFeature.toCatalog(features).getUnionSignature())
-                .toList();
-    }
-
-    List<Model> createModels() {
-        ModelGenerator models = new ModelGenerator(dataset);
-        return IntStream.range(0, signatures.size())
-                .mapToObj(index -> models.getModel(index, ModelGenerator.INITIAL_VERSION))
-                .map(spec ->
-                        ModelImporter.importModel(spec.toArtifact(), GeneratedFeature.toCatalog(spec.getFeatures())))
                 .toList();
     }
 

@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Copies a batch's tiles to word columns, so that a warm-up or a test can run the word kernels without a row cache. */
+/** Copies a batch's tiles to word columns, so that a warm-up or a test can run the word kernels without a row table. */
 final class WidenedBatch implements WordBatch {
     private final TiledBatch source;
     private final WordLayout layout;
@@ -22,7 +22,7 @@ final class WidenedBatch implements WordBatch {
         this.source = source;
         Signature signature = source.getSignature();
         tile = new ColumnTile(signature);
-        layout = new WordLayout(signature, 1);
+        layout = new WordLayout(signature);
         featureIndexes = IntStream.range(0, signature.getFeatures().size())
                 .filter(index -> WordLayout.needsColumns(signature.getFeatures().get(index)))
                 .toArray();

@@ -78,7 +78,7 @@ final class ResidentBatch implements WordBatch {
         }
         maxRowCapacity = capacity;
         wordOffset = assignMemory(0, WordLayout.ROW_COUNT);
-        wordLayout = new WordLayout(signature, 1);
+        wordLayout = new WordLayout(signature);
         pairFeatures = sharedSignature.getFeatures().stream()
                 .filter(WordLayout::needsColumns)
                 .mapToInt(feature -> signature.indexOf(feature.name()))

@@ -44,7 +44,7 @@ final class ScatterKernels {
             long firstGroup = cursors[row] + Integer.BYTES;
             long groupCount = RowLayout.countGroups(ALL.get(INT, boundAddress(cursors[row])));
             cursors[row] = firstGroup + groupCount * groupSize;
-            long item = firstGroup + ((long) row * Integer.BYTES << ROW_OFFSET_SHIFT);
+            long item = firstGroup + (((long) row * Integer.BYTES) << ROW_OFFSET_SHIFT);
             long end = next + groupCount * Long.BYTES;
             do {
                 for (int lane = 0; lane < STEP_LENGTH; lane += LONGS.length()) {

@@ -16,10 +16,12 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.resident.warmup.SampleRow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -189,6 +191,40 @@ class RowTableTest {
         assertThat(table.getDirectory().getStride(1)).isEqualTo(64);
         assertThat(table.getDirectory().getTypicalStride()).isEqualTo(192);
         assertThat(table.getByteSize()).isLessThan(200_000 * 192 * 11 / 10);
+    }
+
+    @Test
+    void supportsRowsOfOneByteAndVeryWideRows() {
+        Feature vector =
+                Feature.of("vector", Scope.CANDIDATE, ValueType.FLOAT32).withDimension(Feature.MAX_DIMENSION);
+        List<Feature> wide = new ArrayList<>(List.of(LIST, vector));
+        for (int index = 0; index < 2100; index++) {
+            wide.add(Feature.of("sparse" + index, Scope.CANDIDATE, ValueType.FLOAT32)
+                    .asNullable());
+        }
+        for (List<Feature> features : List.of(List.of(FIXED), wide)) {
+            Signature signature = Signature.of(features);
+            List<SampleRow> rows = new ArrayList<>();
+            for (int ordinal = 0; ordinal < 2; ordinal++) {
+                Map<String, FeatureValue> values = new RandomValues(ordinal, ordinal * 0.9).generateValues(features);
+                values.put(
+                        LIST.name(),
+                        FeatureValue.ofLongs(
+                                LIST,
+                                new SplittableRandom(ordinal)
+                                        .longs(Feature.MAX_LIST_LENGTH)
+                                        .toArray()));
+                rows.add(new SampleRow(ordinal, ordinal, 1, values));
+            }
+            try (RowTable other = createTable(signature, rows.size())) {
+                other.writeRows(SampleRow.buildBlock(signature, rows));
+                List<SampleRow> inline = Collections.nCopies(12, rows.getFirst().withOrdinal(ResidentFormat.INLINE));
+
+                // The decoder drops its buffers after this many inline bytes.
+                assertFrameMatches(decoder, signature, List.of(other), inline);
+                assertFrameMatches(decoder, signature, List.of(other), rows);
+            }
+        }
     }
 
     @Test
