@@ -118,6 +118,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
             // New versions are planned first, because they may read columns that only a released one did.
             signatures.forEach(signature ->
                     versions.computeIfAbsent(signature.getId(), _ -> planVersion(new Version(signature), nowNanos)));
+            releaseUnusedColumns();
             updateTables();
             if (!ticking) {
                 ticking = true;
@@ -169,10 +170,10 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private void updateTables() {
         long nowNanos = scheduler.getNanoTime();
-        for (Version version : versions.values()) {
-            recordFailure(version, nowNanos);
+        if (tables.stream().anyMatch(table -> table.getFailure() != null)) {
+            versions.values().forEach(version -> recordFailure(version, nowNanos));
+            releaseUnusedColumns();
         }
-        releaseUnusedColumns();
         for (Version version : versions.values()) {
             if (version.error != null && nowNanos - version.retryNanos >= 0) {
                 var _ = planVersion(version, nowNanos);

@@ -59,12 +59,42 @@ public final class OrdinalMap {
         }
     }
 
-    /** Writes the first ordinal that a lookup of each ID would test. The loads are independent, so their cache misses overlap. */
-    public void guessOrdinals(long[] ids, int[] ordinals) {
-        int[] table = buckets;
-        for (int index = 0; index < ids.length; index++) {
-            ordinals[index] = table[hashId(table, ids[index])];
+    /**
+     * Equals {@link #findOrdinal} for each ID. All lookups advance by one bucket per pass, and a pass has no branch on what it loads,
+     * so its cache misses overlap.
+     */
+    public void findOrdinals(long[] ids, int[] ordinals) {
+        if (size == 0) {
+            Arrays.fill(ordinals, ABSENT);
+            return;
         }
+        int[] table = buckets;
+        int[] pendingIndexes = new int[ids.length];
+        Arrays.setAll(pendingIndexes, index -> index);
+        for (int probe = 0, pendingCount = ids.length; pendingCount > 0; probe++) {
+            for (int position = 0; position < pendingCount; position++) {
+                int index = pendingIndexes[position];
+                ordinals[index] = table[(hashId(table, ids[index]) + probe) & (table.length - 1)];
+            }
+            pendingCount = retainCollisions(ids, ordinals, pendingIndexes, pendingCount);
+        }
+    }
+
+    /** Keeps the pending lookups that have found another ID, and returns their count. */
+    private int retainCollisions(long[] ids, int[] ordinals, int[] pendingIndexes, int pendingCount) {
+        long[] foundIds = new long[pendingCount];
+        for (int position = 0; position < pendingCount; position++) {
+            foundIds[position] = idByOrdinal.applyAsLong(Math.max(0, ordinals[pendingIndexes[position]]));
+        }
+        int keptCount = 0;
+        for (int position = 0; position < pendingCount; position++) {
+            int index = pendingIndexes[position];
+            long difference = foundIds[position] ^ ids[index];
+            pendingIndexes[keptCount] = index;
+            // Both signs are set exactly if the IDs differ and the bucket is not empty.
+            keptCount += (int) (((difference | -difference) & ~(long) ordinals[index]) >>> (Long.SIZE - 1));
+        }
+        return keptCount;
     }
 
     /** Maps the ID at {@code ordinal} to it, and returns the ordinal that it had before, or {@link #ABSENT}. */

@@ -125,7 +125,7 @@ public final class ResidentIndex {
         @Nullable Row[] rows = new Row[ids.length];
         long stamp = lock.readLock();
         try {
-            findOrdinals(ids, ordinals);
+            ordinalById.findOrdinals(ids, ordinals);
             long[] shardNanos = provenNanos;
             boolean hasStaleShard = !isUsableProof(findOldestNanos(shardNanos), nowNanos);
             for (int index = 0; index < ids.length; index++) {
@@ -153,20 +153,6 @@ public final class ResidentIndex {
 
     public int getRowCount() {
         return ordinalById.getSize();
-    }
-
-    /** Each pass has one cache miss per row, and those of different rows overlap. */
-    private void findOrdinals(long[] ids, int[] ordinals) {
-        ordinalById.guessOrdinals(ids, ordinals);
-        long[] guessedIds = new long[ids.length];
-        for (int index = 0; index < ids.length; index++) {
-            guessedIds[index] = ordinals[index] == OrdinalMap.ABSENT ? ids[index] : entries.getId(ordinals[index]);
-        }
-        for (int index = 0; index < ids.length; index++) {
-            if (guessedIds[index] != ids[index]) {
-                ordinals[index] = ordinalById.findOrdinal(ids[index]);
-            }
-        }
     }
 
     private @Nullable Row findRow(int ordinal, List<Signature> signatures, long nowNanos) {
