@@ -80,7 +80,10 @@ class RollingRestartTest {
                 TestCluster.start(1, spec -> spec.rootCount(2).featureStore(new StoreSpec.External(oldUri)))) {
             SampleData.deployModel(cluster);
             JsonNode revisions = cluster.scoreJson(SampleData.REQUEST).get("candidate_revisions");
-            cluster.runCommand("admin", "create-store", "--feature-store=" + newUri);
+            cluster.runCommand("admin", "switch-store", "--to=" + oldUri);
+            cluster.tryCommand("admin", "create-store", "--feature-store=" + newUri)
+                    .assertFailure("already records");
+            cluster.runCommand("admin", "create-store", "--additional", "--feature-store=" + newUri);
             Path clusterDirectory = cluster.getProcesses().getSpec().directory();
             Path manifest = clusterDirectory.resolve("state/nodes.yaml");
 
