@@ -16,10 +16,10 @@ feature is kept. The update is still reported as `NOTHING_TO_UPDATE`, which is t
 **Cost.** An update with an event time for an unknown entity takes space for 7 days. The values of updates can outlast their group's TTL or
 an older deletion by that long, invisibly.
 
-## What does not commute (open)
+## Updates of several groups
 
-An update of several groups is skipped whole if one is missing. So such an update is held whole, and one that has been applied stays applied. Two tests of
-`EventOrderPropertyTest` are expected to fail. Below, W(a, 1) writes group a with event time 1, U updates groups a and b, and D deletes.
+Until rule version 4, such an update was skipped whole if a group was missing. So it was held whole, and one that had been applied stayed applied. Below, W(a, 1) writes
+group a with event time 1, U updates groups a and b, and D deletes.
 
 | Events | In the order of their times | In another order |
 | --- | --- | --- |
@@ -38,5 +38,22 @@ The alternatives therefore change what happens in the order of events, which 729
 | Each group's part of an update with an event time applies by itself | Both rows commute. But an update is no longer skipped whole. |
 | Any write of a missing group releases a held update, also a later one | The first row commutes, and the second does not. A skipped update takes effect later even if nothing arrives out of order. |
 
-Each fails `ChangeRuleTest.updateOfTwoGroupsAppliesOnlyIfBothPrecedeIt`, and would change the results of ordered streams for the sake of unordered ones. A client
-can already have the first rule, by sending one row per group.
+Both change the results of ordered streams, so neither was taken at first. **Rule version 4 takes the first,** because one result for every order is what event times promise. An update
+without an event time is still skipped whole, and one that an earlier version has held stays whole.
+
+The client could have sent one change per group, with no new rule. But a batch can be split between two changes, so readers could have seen half of an update.
+`ChangeResult` carries the outcome of each group that did not apply, only if the groups' outcomes differ. Clients before protocol version 4 get the combined outcome, which they can decode.
+
+**Tests.** `EventOrderPropertyTest.updatesOfSeveralGroupsCommuteWithFirstWritesAndDeletions` compares 5,000 shuffled streams with their order of events. `releasedRuleVersionKeepsItsResults`
+compares versions 1 to 3 with digests that the code of 6331c605 gives too.
+
+Three voters of 6331c605 were also upgraded one at a time. After each step, 500 new entities got 4,000 shuffled events, and each replica was scanned.
+
+| Upgraded voters | Entities that differ from the order of events | Replicas equal byte for byte |
+| --- | ---: | --- |
+| 0 | 72 | Yes |
+| 1 | 76 | Yes |
+| 2 | 63 | Yes |
+| 3 | 0 | Yes |
+
+After a kill and restart of all three, every entity was as before. The `features load` of 6331c605 then reported its updates as applied in part.

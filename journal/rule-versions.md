@@ -36,6 +36,8 @@ It starts in the same way. It changes [redeliveries with a default TTL](k154-rep
 It adds the [mark of an unfinished import](k426-unfinished-restore-is-scored.md). It also tells a follower that its leader
 [probes senders](k305-killed-root-write-overtakes.md).
 
+It also applies [each group of an update with an event time by itself](k22-update-before-its-write.md#updates-of-several-groups). That stores nothing new, so writers of 6331c605 can share a SQLite or Valkey store.
+
 ## Tests
 
 `EarlierReleaseTest` opens a directory and log that 729a25e9 wrote, and compares every entity with that release's own scan.

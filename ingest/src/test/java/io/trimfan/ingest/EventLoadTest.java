@@ -5,6 +5,7 @@ import static io.trimfan.ingest.TestLoad.CTR;
 import static io.trimfan.store.EntityEvent.NO_EVENT_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.ingest.EventOptions.Nulls;
@@ -97,6 +98,21 @@ class EventLoadTest {
                 .isEqualTo(Map.of(ChangeOutcome.APPLIED_TO_EXISTING, 2L, ChangeOutcome.STALE_EVENT, 1L));
         assertThat(load.fetchValues(1))
                 .isEqualTo(Map.of("age", FeatureValue.ofLongs(AGE, 9), "ctr_7d", FeatureValue.ofDoubles(CTR, 0.75)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newerUpdateOfAMillisecondAppliesAlthoughItNamesAMissingGroup(boolean isNewerFirst) throws IOException {
+        load.loadText(formatRow(1, 5, timeMillis - 1));
+        load.addedGroups = Catalog.of(List.of(TestLoad.TAGS.withGroup("second")));
+        load.events = new EventOptions(Operation.UPDATE, "at", NO_EVENT_TIME, null, Nulls.SKIP);
+        String newer = "1,9,[1]," + createTime(900_000) + "\n";
+        String older = "1,8,," + createTime(100_000) + "\n";
+
+        LoadSummary summary = load.loadText("id,age,tags,at\n" + (isNewerFirst ? newer + older : older + newer));
+
+        assertThat(summary.outcomeCounts()).containsEntry(ChangeOutcome.APPLIED_IN_PART, 1L);
+        assertThat(load.fetchValues(1)).containsEntry("age", FeatureValue.ofLongs(AGE, 9));
     }
 
     @ParameterizedTest

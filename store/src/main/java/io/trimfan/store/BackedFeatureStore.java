@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -190,13 +191,12 @@ final class BackedFeatureStore implements FeatureStore {
         CompletableFuture<Commit> applied = submitChanges(
                 scope, events.size(), index -> events.get(index).toRowChange(scope, firstRevision + index));
         return new PendingWrite(
-                firstRevision,
-                applied,
-                awaitSync(applied).thenCompose(commit -> checkOutcomes(scope, events, commit.outcomes())));
+                firstRevision, applied, awaitSync(applied).thenCompose(commit -> checkResults(scope, events, commit)));
     }
 
-    private CompletableFuture<List<ChangeOutcome>> checkOutcomes(
-            Scope scope, List<? extends EntityEvent> events, List<ChangeOutcome> outcomes) {
+    private CompletableFuture<List<ChangeResult>> checkResults(
+            Scope scope, List<? extends EntityEvent> events, Commit commit) {
+        List<ChangeOutcome> outcomes = commit.outcomes();
         int withheldIndex = outcomes.indexOf(ChangeOutcome.OLD_RULE_VERSION);
         if (withheldIndex >= 0) {
             throw new TrimfanException(
@@ -221,7 +221,7 @@ final class BackedFeatureStore implements FeatureStore {
         }
         int index = outcomes.indexOf(ChangeOutcome.MALFORMED_ENTITY);
         if (index < 0) {
-            return CompletableFuture.completedFuture(outcomes);
+            return CompletableFuture.completedFuture(commit.results());
         }
         // Reading the row fails with the exact cause, unless that is in the metadata.
         long id = events.get(index).id();

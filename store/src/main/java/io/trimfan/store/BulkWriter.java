@@ -57,9 +57,9 @@ public final class BulkWriter {
         submittedRowCount.addAndGet(writes.size());
         PendingWrite write = store.submitRows(scope, writes);
         var _ = write.applied().whenComplete((_, _) -> bytePermits.release(permitCount));
-        var counted = write.outcomes().whenComplete((outcomes, failure) -> {
+        var counted = write.results().whenComplete((results, failure) -> {
             if (failure == null) {
-                acknowledgedRowCount.addAndGet(outcomes.size());
+                acknowledgedRowCount.addAndGet(results.size());
             } else {
                 firstFailure.compareAndSet(null, failure);
             }

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * New values for some features of one entity, by name. It is skipped unless the entity has all of their groups. With an event
- * time, it then still applies if older writes of those groups arrive later.
+ * New values for some features of one entity, by name. Without an event time, it is skipped unless the entity has all of their
+ * groups. With one, each group's part applies by itself, and that of a missing group waits for an older write.
  */
 public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup, long eventTimeMillis)
         implements EntityEvent {

@@ -1,6 +1,7 @@
 package io.trimfan.store;
 
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -11,13 +12,17 @@ import java.util.stream.LongStream;
  * @param firstRevision the revision of the first entity. Revisions are positive, and those of different writes are
  *     unordered: compare them for equality only.
  * @param applied completes when readers can see the rows; a crash of the store may still lose them
- * @param outcomes completes when the rows are durable, with what each change did
+ * @param results completes when the rows are durable, with what each change did
  */
 public record PendingWrite(
-        long firstRevision, CompletableFuture<?> applied, CompletableFuture<List<ChangeOutcome>> outcomes) {
+        long firstRevision, CompletableFuture<?> applied, CompletableFuture<List<ChangeResult>> results) {
+    public CompletableFuture<List<ChangeOutcome>> outcomes() {
+        return results.thenApply(ChangeResult::toOutcomes);
+    }
+
     /** Completes when the rows are durable, with the {@linkplain #getRevision revision} of each entity. */
     public CompletableFuture<long[]> acknowledged() {
-        return outcomes.thenApply(all ->
+        return results.thenApply(all ->
                 LongStream.range(firstRevision, firstRevision + all.size()).toArray());
     }
 

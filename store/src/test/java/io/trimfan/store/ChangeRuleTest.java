@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events of one entity with the groups "a" and "b", whose times are relative to {@link #START_MILLIS}. */
 class ChangeRuleTest {
@@ -96,9 +98,26 @@ class ChangeRuleTest {
     }
 
     @Test
-    void updateOfTwoGroupsAppliesOnlyIfBothPrecedeIt() {
+    void eachGroupOfAnUpdateAppliesByItselfOnlyWithAnEventTime() {
+        applyWrite(A, 1, 10, 0);
+        assertThat(applyUpdate(NO_EVENT_TIME - START_MILLIS, 98, "a_likes", "b_likes"))
+                .isEqualTo(NOTHING_TO_UPDATE);
+        assertValues(Map.of("a_likes", 10, "a_shares", 10));
+
+        assertThat(applyUpdate(5, 99, "a_likes", "b_likes")).isEqualTo(APPLIED_IN_PART);
+        assertValues(Map.of("a_likes", 99, "a_shares", 10));
+
+        applyWrite(B, 3, 20, 0);
+        assertValues(Map.of("a_likes", 99, "a_shares", 10, "b_likes", 99, "b_shares", 20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, ChangeRule.VERSION})
+    void updateThatRuleVersion3HasHeldAppliesOnlyIfBothGroupsPrecedeIt(int laterVersion) {
+        ruleVersion = 3;
         applyWrite(A, 1, 10, 0);
         assertThat(applyUpdate(5, 99, "a_likes", "b_likes")).isEqualTo(NOTHING_TO_UPDATE);
+        ruleVersion = laterVersion;
         applyWrite(B, 7, 20, 0);
         assertValues(Map.of("a_likes", 10, "a_shares", 10, "b_likes", 20, "b_shares", 20));
 

@@ -4,6 +4,8 @@ import static io.trimfan.core.feature.Scope.CANDIDATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.StoredEntity;
@@ -16,6 +18,7 @@ import io.trimfan.core.value.FeatureValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,7 +26,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares shuffled and redelivered events with a map to which they were applied once, in the order of their times. */
 class EventOrderPropertyTest {
@@ -55,8 +59,42 @@ class EventOrderPropertyTest {
                 new Random(seed), List.of(Kind.WRITE, Kind.WRITE, Kind.UPDATE, Kind.UPDATE, Kind.DELETION));
     }
 
+    @Property(seed = "4", tries = 5000)
+    void updatesOfSeveralGroupsCommuteWithFirstWritesAndDeletions(@ForAll long seed) {
+        assertOrderIndependent(new Random(seed), List.of(), List.of(Kind.values()));
+    }
+
+    /** The digests are those of commit 6331c605, for the outcome and the stored bytes after each of 24,000 events. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, e1d154d5b7494ceeec7230d36f9979d2",
+        "2, 42f1f3dd4c43afd3b7aac187a2ca1c4c",
+        "3, e0745ddebcef4b5deddeab8eaf6e54e5"
+    })
+    void releasedRuleVersionKeepsItsResults(int version, String expectedDigest) {
+        Random random = new Random(1);
+        ChangeRule rule = new ChangeRule(LAYOUTS_BY_ID::get, version);
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (int entityIndex = 0; entityIndex < 2000; entityIndex++) {
+            StoredEntity entity = StoredEntity.ABSENT;
+            for (long revision = 1; revision <= 12; revision++) {
+                EntityEvent event = drawEvent(
+                        random,
+                        drawElement(random, List.of(Kind.values())),
+                        drawElement(random, LAYOUTS),
+                        random.nextInt(8) == 0 ? EntityEvent.NO_EVENT_TIME : COMMIT_MILLIS + random.nextInt(20),
+                        new HashMap<>());
+                ChangeRule.Result result = rule.applyChange(
+                        entity, event.toRowChange(CANDIDATE, revision).change(), COMMIT_MILLIS);
+                entity = result.entity();
+                hasher.putUnencodedChars(result.outcome().name()).putBytes(entity.encode());
+            }
+        }
+
+        assertThat(hasher.hash()).hasToString(expectedDigest);
+    }
+
     @Test
-    @ExpectedToFail("K22: whether an entity has all groups of an update is judged at the update's arrival")
     void updateOfTwoGroupsCommutesWithTheLaterFirstWriteOfOne() {
         Random random = new Random(1);
         Map<String, FeatureValue> values = new HashMap<>();
@@ -70,7 +108,6 @@ class EventOrderPropertyTest {
     }
 
     @Test
-    @ExpectedToFail("K22: a late deletion of one group does not undo an applied update of another")
     void updateOfTwoGroupsCommutesWithAnEarlierDeletionOfOne() {
         Random random = new Random(1);
         Map<String, FeatureValue> values = new HashMap<>();
@@ -85,10 +122,14 @@ class EventOrderPropertyTest {
     }
 
     private static void assertOrderIndependent(Random random, List<Kind> kinds) {
+        assertOrderIndependent(random, LAYOUTS, kinds);
+    }
+
+    private static void assertOrderIndependent(Random random, List<GroupLayout> initialLayouts, List<Kind> kinds) {
         Map<String, FeatureValue> expected = new HashMap<>();
         long eventMillis = COMMIT_MILLIS - 1000;
         List<EntityEvent> deliveries = new ArrayList<>();
-        for (GroupLayout layout : LAYOUTS) {
+        for (GroupLayout layout : initialLayouts) {
             deliveries.add(drawEvent(random, Kind.WRITE, layout, eventMillis++, expected));
         }
         boolean redelivers = random.nextBoolean();
@@ -142,12 +183,12 @@ class EventOrderPropertyTest {
                 yield new EntityUpdate(ID, Map.of(layout, Map.of(name, values.get(name))), eventMillis);
             }
             case UPDATE_OF_ALL_GROUPS -> {
-                Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup = new HashMap<>();
+                Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup = new LinkedHashMap<>();
                 for (GroupLayout updated : LAYOUTS) {
                     Feature feature = drawElement(random, updated.getFeatures());
                     valuesByGroup.put(updated, Map.of(feature.name(), FeatureValue.ofLongs(feature, random.nextInt())));
                 }
-                valuesByGroup.values().forEach(expected::putAll);
+                valuesByGroup.values().forEach(part -> part.forEach(expected::replace));
                 yield new EntityUpdate(ID, valuesByGroup, eventMillis);
             }
             case DELETION -> {

@@ -12,6 +12,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
@@ -300,6 +301,28 @@ public abstract class FeatureStoreContract {
                         ChangeOutcome.APPLIED_TO_ABSENT);
         assertThat(fetchRow(1).copyGroups()).containsExactly(createGroup("tags", 1));
         assertThat(fetchRow(2).copyGroups()).containsExactly(createGroup("tags", 3));
+    }
+
+    @Test
+    void resultOfAnUpdateNamesEachGroupThatDidNotApply() {
+        long nowMillis = System.currentTimeMillis();
+        applyEvents(
+                createEvent(1, nowMillis - 2, Map.of(), createGroup("older", 1)),
+                createEvent(1, nowMillis, Map.of(), createGroup("newer", 1)));
+        List<PackedGroup> groups = List.of(createGroup("older", 2), createGroup("newer", 2), createGroup("missing", 2));
+        EntityUpdate update = new EntityUpdate(
+                1,
+                groups.stream().collect(Collectors.toMap(PackedGroup::layout, PackedGroup::toValues)),
+                nowMillis - 1);
+
+        PendingWrite write = store.submitRows(CANDIDATE, List.of(update));
+
+        ChangeResult result = awaitResult(write.results()).getFirst();
+        assertThat(result.outcome()).isEqualTo(ChangeOutcome.APPLIED_IN_PART);
+        assertThat(groups.stream().map(group -> result.findSkipReason(group.layout())))
+                .containsExactly(null, ChangeOutcome.STALE_EVENT, ChangeOutcome.NOTHING_TO_UPDATE);
+        assertThat(fetchRow(1).copyGroups()).containsExactly(createGroup("older", 2), createGroup("newer", 1));
+        assertThat(fetchRow(1).getRevision()).isEqualTo(write.getRevision(0));
     }
 
     @Test

@@ -95,8 +95,8 @@ class StreamingWritesTest {
                 "'event_time_ms':%d,'rows':[{'id':1,'likes':9000},{'id':1,'likes':62,'event_time_ms':%d},{'id':2,'likes':1}]"
                         .formatted(startMillis + 2, startMillis + 1));
         assertThat(response.get("skipped").toString().replace('"', '\''))
-                .isEqualTo(
-                        "[{'index':1,'id':'1','reason':'STALE_EVENT'},{'index':2,'id':'2','reason':'NOTHING_TO_UPDATE'}]");
+                .isEqualTo("[{'index':1,'id':'1','reason':'STALE_EVENT','group':'default'},"
+                        + "{'index':2,'id':'2','reason':'NOTHING_TO_UPDATE','group':'default'}]");
         assertThat(response.get("revisions")).extracting(JsonNode::isNull).containsExactly(false, true, true);
         assertThat(scoreCandidate(1).at("/candidate_revisions/0")).isEqualTo(response.at("/revisions/0"));
         sendChange(WRITE, creation);
@@ -155,7 +155,8 @@ class StreamingWritesTest {
                 .setId(21)
                 .setReason("STALE_EVENT")
                 .build();
-        assertThat(response.getSkippedList()).containsExactly(stale);
+        assertThat(response.getSkippedList())
+                .containsExactly(stale.toBuilder().setGroup("default").build());
         assertThat(response.getRevisions(1)).isZero();
         assertThat(List.of(readScore(20), readScore(21))).containsExactly("7.5", "1.5");
 

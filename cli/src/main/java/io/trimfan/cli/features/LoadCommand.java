@@ -185,7 +185,7 @@ final class LoadCommand implements Callable<Integer> {
             if (outcome.isSkipped()) {
                 output.printLine("Skipped as %s: %,d", outcome, count);
             } else if (outcome == ChangeOutcome.APPLIED_IN_PART) {
-                output.printLine("Applied in part, because newer events are stored: %,d", count);
+                output.printLine("Applied in part, because newer events are stored or a group is missing: %,d", count);
             }
         });
     }

@@ -1,15 +1,12 @@
 package io.trimfan.core.change;
 
-import java.util.List;
-import java.util.stream.IntStream;
-
 /** What a change did. The ordinals are stored and sent, so new constants go last. */
 public enum ChangeOutcome {
     /** The change was applied to an entity that had no row. */
     APPLIED_TO_ABSENT,
     /** The change was applied to an entity that had a row. */
     APPLIED_TO_EXISTING,
-    /** Newer events kept some of the groups or features. After such a deletion, the entity still has a row. */
+    /** Newer events kept some of the groups or features, or a group of an update is missing. After such a deletion, the entity still has a row. */
     APPLIED_IN_PART,
     /** Everything that the change names has a newer event. For an import: the store already has the entity. */
     STALE_EVENT,
@@ -25,8 +22,6 @@ public enum ChangeOutcome {
     TOO_LARGE,
     /** The client withheld the change, because the shard's rule is too old for it. This too fails only its own call. */
     OLD_RULE_VERSION;
-
-    private static final List<ChangeOutcome> VALUES = List.of(values());
 
     static ChangeOutcome ofApplied(boolean existed) {
         return existed ? APPLIED_TO_EXISTING : APPLIED_TO_ABSENT;
@@ -44,20 +39,5 @@ public enum ChangeOutcome {
                     TOO_LARGE,
                     OLD_RULE_VERSION -> true;
         };
-    }
-
-    /** Returns one byte per outcome. */
-    public static byte[] encodeAll(List<ChangeOutcome> outcomes) {
-        byte[] bytes = new byte[outcomes.size()];
-        for (int index = 0; index < bytes.length; index++) {
-            bytes[index] = (byte) VALUES.indexOf(outcomes.get(index));
-        }
-        return bytes;
-    }
-
-    public static List<ChangeOutcome> decodeAll(byte[] bytes) {
-        return IntStream.range(0, bytes.length)
-                .mapToObj(index -> VALUES.get(bytes[index]))
-                .toList();
     }
 }

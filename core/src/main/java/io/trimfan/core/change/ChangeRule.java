@@ -35,10 +35,18 @@ public final class ChangeRule {
     private static final EntityChange ANY_EXPIRY = EntityChange.ofExpiry(Scope.CANDIDATE, 0);
 
     /** The entity after a change. Even a skipped change may alter it. */
-    public record Result(ChangeOutcome outcome, StoredEntity entity) {
+    public record Result(ChangeResult change, StoredEntity entity) {
+        Result(ChangeOutcome outcome, StoredEntity entity) {
+            this(ChangeResult.of(outcome), entity);
+        }
+
+        public ChangeOutcome outcome() {
+            return change.outcome();
+        }
+
         /** Returns when to sweep the entity. A malformed one is postponed, so that it does not block the expiry of others. */
         public long getSweepMillis(long commitMillis) {
-            return outcome == ChangeOutcome.MALFORMED_ENTITY
+            return outcome() == ChangeOutcome.MALFORMED_ENTITY
                     ? commitMillis + MALFORMED_SWEEP_DELAY.toMillis()
                     : entity.getExpiryMillis();
         }
@@ -173,7 +181,7 @@ public final class ChangeRule {
         if (state == null) {
             return new Result(ChangeOutcome.MALFORMED_ENTITY, previous);
         }
-        ChangeOutcome outcome = switch (change.kind()) {
+        ChangeResult result = switch (change.kind()) {
             case WRITE -> {
                 Row row = decodeRow(change.content());
                 long[] ttlMillis = new long[row.getLayouts().size()];
@@ -183,18 +191,18 @@ public final class ChangeRule {
                 TtlSource ttlSource = version >= 3 && parameters.hasRemaining()
                         ? TtlSource.VALUES.get(parameters.get())
                         : TtlSource.UNKNOWN;
-                yield state.applyWrite(row, eventMillis, ttlMillis, ttlSource);
+                yield ChangeResult.of(state.applyWrite(row, eventMillis, ttlMillis, ttlSource));
             }
             case UPDATE -> {
                 long revision = parameters.getLong();
                 yield state.applyUpdate(revision, readAssignments(parameters), eventMillis);
             }
-            case DELETE -> state.applyDeletion(eventMillis);
-            case EXPIRE -> ChangeOutcome.ofApplied(previous.hasRow());
+            case DELETE -> ChangeResult.of(state.applyDeletion(eventMillis));
+            case EXPIRE -> ChangeResult.of(ChangeOutcome.ofApplied(previous.hasRow()));
             case IMPORT, IMPORT_PART, FENCE, UNFENCE, START_IMPORT, FINISH_IMPORT ->
                 throw invalidArgument("a change of kind=%s is not an event", change.kind());
         };
-        return new Result(outcome, state.encode());
+        return new Result(result, state.encode());
     }
 
     private List<FeatureAssignment> readAssignments(ByteBuffer parameters) {

@@ -36,6 +36,7 @@ final class EntityState {
     private final long commitMillis;
     private final boolean isVersion1;
     private final boolean keepsRealWriteTimes;
+    private final boolean splitsUpdates;
     private long revision;
 
     /** Leaves out the groups that have expired. Throws {@code DATA_LOSS} if {@code metadata} has a malformed update. */
@@ -45,6 +46,7 @@ final class EntityState {
         isVersion1 = ruleVersion == 1;
         heldUpdates = isVersion1 ? new HeldUpdates() : HeldUpdates.extractFrom(metadata);
         keepsRealWriteTimes = ruleVersion >= 3;
+        splitsUpdates = ruleVersion >= 4;
         expiredWrites = keepsRealWriteTimes ? ExpiredWrites.extractFrom(metadata) : new ExpiredWrites();
         if (row != null) {
             revision = row.getRevision();
@@ -157,7 +159,24 @@ final class EntityState {
         return true;
     }
 
-    ChangeOutcome applyUpdate(long newRevision, List<FeatureAssignment> assignments, long eventMillis) {
+    /**
+     * With an event time, each group's part applies by itself. Whether all of the groups existed at that time cannot be told
+     * from bounded state, so the result would depend on the order of arrival. See journal/k22-update-before-its-write.md.
+     */
+    ChangeResult applyUpdate(long newRevision, List<FeatureAssignment> assignments, long eventMillis) {
+        if (!splitsUpdates || eventMillis == NO_TIME || assignments.isEmpty()) {
+            return ChangeResult.of(applyAllOrNone(newRevision, assignments, eventMillis));
+        }
+        Map<Long, ChangeOutcome> outcomesByLayoutId = new LinkedHashMap<>();
+        assignments.stream()
+                .collect(Collectors.groupingBy(
+                        assignment -> assignment.layout().getId(), LinkedHashMap::new, Collectors.toList()))
+                .forEach((layoutId, part) ->
+                        outcomesByLayoutId.put(layoutId, applyAllOrNone(newRevision, part, eventMillis)));
+        return ChangeResult.ofParts(outcomesByLayoutId);
+    }
+
+    private ChangeOutcome applyAllOrNone(long newRevision, List<FeatureAssignment> assignments, long eventMillis) {
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
         }

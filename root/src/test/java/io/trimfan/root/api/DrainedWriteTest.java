@@ -11,6 +11,7 @@ import io.trimfan.api.v1.DeleteEntitiesResponse;
 import io.trimfan.api.v1.EntityScope;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** A client that gets an error continues on another root, so the write must not apply afterwards. */
 class DrainedWriteTest {
-    private final CompletableFuture<List<ChangeOutcome>> outcomes = new CompletableFuture<>();
+    private final CompletableFuture<List<ChangeResult>> results = new CompletableFuture<>();
     private final AtomicBoolean isSubmitted = new AtomicBoolean();
 
     @Test
@@ -48,10 +49,10 @@ class DrainedWriteTest {
             case "getPendingWriteCount" -> 0;
             case "submitRows" -> {
                 isSubmitted.set(true);
-                yield new PendingWrite(1, completedFuture(true), outcomes);
+                yield new PendingWrite(1, completedFuture(true), results);
             }
             case "stopWrites" ->
-                outcomes.completeOnTimeout(List.of(ChangeOutcome.APPLIED_TO_EXISTING), 2, SECONDS)
+                results.completeOnTimeout(List.of(ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING)), 2, SECONDS)
                         .join();
             default -> null;
         });

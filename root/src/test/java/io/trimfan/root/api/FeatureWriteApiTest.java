@@ -66,6 +66,27 @@ class FeatureWriteApiTest extends AbstractApiTest {
     }
 
     @Test
+    void skippedNamesEachGroupOfAnUpdateThatDidNotApply() {
+        long nowMillis = System.currentTimeMillis();
+        var _ = api.postJson("/v1/features/write", """
+                {"scope":"candidate","groups":["default"],"event_time_ms":%d,"rows":[{"id":1,"is_video":true}]}""".formatted(nowMillis - 1));
+
+        JsonNode response = parseJson(api.postJson("/v1/features/update", """
+                {"scope":"candidate","rows":[{"id":1,"ctr":0.5,"embedding":[1,2],"event_time_ms":%d},
+                                             {"id":1,"ctr":0.1,"embedding":[1,2],"event_time_ms":%d},
+                                             {"id":1,"ctr":0.1,"embedding":[1,2]}]}""".formatted(nowMillis, nowMillis - 2))
+                .body());
+
+        assertThat(response.get("skipped")).isEqualTo(parseJson("""
+                [{"index":0,"id":"1","reason":"NOTHING_TO_UPDATE","group":"vision"},
+                 {"index":1,"id":"1","reason":"STALE_EVENT","group":"default"},
+                 {"index":1,"id":"1","reason":"NOTHING_TO_UPDATE","group":"vision"},
+                 {"index":2,"id":"1","reason":"NOTHING_TO_UPDATE"}]"""));
+        assertThat(response.get("revisions")).extracting(JsonNode::isNull).containsExactly(false, true, true);
+        assertThat(fetchRows(Scope.CANDIDATE, 1)[0].toValues().get("ctr")).hasToString("float32[0.5]");
+    }
+
+    @Test
     void badRowFailsWholeBatch() {
         assertError(
                 api.postJson("/v1/features/write", """

@@ -14,6 +14,7 @@ import io.trimfan.api.v1.DeleteEntitiesRequest;
 import io.trimfan.api.v1.EntityScope;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
@@ -120,7 +121,9 @@ class StalledShardWriteTest {
     private PendingWrite submitRow(EntityEvent event) {
         if (computeShard(event.id()) == 1) {
             return new PendingWrite(
-                    1, completedFuture(true), completedFuture(List.of(ChangeOutcome.APPLIED_TO_EXISTING)));
+                    1,
+                    completedFuture(true),
+                    completedFuture(List.of(ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING))));
         }
         stalledShards.add(computeShard(event.id()));
         return new PendingWrite(1, new CompletableFuture<>(), new CompletableFuture<>());

@@ -3,6 +3,7 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.storeserver.state.ShardReplica.Commit;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded result of a batch, as it is stored and sent: a 0 byte, the int64 log index and the outcomes; or a 1 byte
+ * The encoded result of a batch, as it is stored and sent: a 0 byte, the int64 log index and each {@link ChangeResult}; or a 1 byte
  * and the text {@code CODE message}.
  */
 public final class BatchResults {
@@ -19,11 +20,17 @@ public final class BatchResults {
 
     private BatchResults() {}
 
-    static byte[] encodeCommit(long index, List<ChangeOutcome> outcomes) {
-        return ByteBuffer.allocate(1 + Long.BYTES + outcomes.size())
+    /** For a batch of one change. */
+    static byte[] encodeCommit(long index, ChangeOutcome outcome) {
+        return encodeCommit(index, List.of(ChangeResult.of(outcome)));
+    }
+
+    static byte[] encodeCommit(long index, List<ChangeResult> results) {
+        byte[] encoded = ChangeResult.encodeAll(results);
+        return ByteBuffer.allocate(1 + Long.BYTES + encoded.length)
                 .put(COMMITTED)
                 .putLong(index)
-                .put(ChangeOutcome.encodeAll(outcomes))
+                .put(encoded)
                 .array();
     }
 
@@ -38,9 +45,6 @@ public final class BatchResults {
             String[] parts = StandardCharsets.UTF_8.decode(result).toString().split(" ", 2);
             throw new TrimfanException(Code.valueOf(parts[0]), "%s", parts[1]);
         }
-        long index = result.getLong();
-        byte[] outcomes = new byte[result.remaining()];
-        result.get(outcomes);
-        return new Commit(index, ChangeOutcome.decodeAll(outcomes));
+        return new Commit(result.getLong(), ChangeResult.decodeAll(result));
     }
 }

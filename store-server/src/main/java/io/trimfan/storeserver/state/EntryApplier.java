@@ -6,6 +6,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityEditor;
@@ -158,9 +159,9 @@ final class EntryApplier {
                 ruleVersion);
         List<RowTransition> batchEntities = new ArrayList<>();
         List<List<IndexedChange>> deferredEntities = new ArrayList<>();
-        ChangeOutcome[] outcomes = new ChangeOutcome[batch.changes().size()];
+        ChangeResult[] results = new ChangeResult[batch.changes().size()];
         // This remains the outcome of an import's parts before the last.
-        Arrays.fill(outcomes, ChangeOutcome.APPLIED_TO_ABSENT);
+        Arrays.fill(results, ChangeResult.of(ChangeOutcome.APPLIED_TO_ABSENT));
         try {
             batchLayouts.putAll(parseLayouts(batch.layouts()));
             for (List<IndexedChange> changes : groupByEntity(transaction, batch)) {
@@ -174,7 +175,7 @@ final class EntryApplier {
                             step.previous(),
                             step.result().entity(),
                             batchEntities);
-                    outcomes[change.index] = step.result().outcome();
+                    results[change.index] = step.result().change();
                 });
                 if (transaction.getByteCount() < MAX_BUFFERED_BYTES) {
                     transaction.writeValue(key, entity.encode());
@@ -204,7 +205,7 @@ final class EntryApplier {
             flushIfFull(entryTransaction);
         }
         changedEntities.addAll(batchEntities);
-        return BatchResults.encodeCommit(index, List.of(outcomes));
+        return BatchResults.encodeCommit(index, List.of(results));
     }
 
     /** Returns the entity after its {@code changes}. The caller stores it. */

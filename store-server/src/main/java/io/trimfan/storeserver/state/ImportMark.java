@@ -5,7 +5,6 @@ import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange.Kind;
 import io.trimfan.store.member.NodeStatus;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The mark of a shard that a restore or copy is filling. It is part of the replicated state, so it outlasts that command. */
@@ -26,7 +25,7 @@ final class ImportMark {
                     : null;
         }
         return BatchResults.encodeCommit(
-                index, List.of(isMarked ? ChangeOutcome.APPLIED_TO_EXISTING : ChangeOutcome.APPLIED_TO_ABSENT));
+                index, isMarked ? ChangeOutcome.APPLIED_TO_EXISTING : ChangeOutcome.APPLIED_TO_ABSENT);
     }
 
     private static boolean containsOnlyImports(ChangeBatch batch) {

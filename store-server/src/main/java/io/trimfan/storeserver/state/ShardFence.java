@@ -7,7 +7,6 @@ import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange.Kind;
 import io.trimfan.store.backend.WriteFence;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's {@link WriteFence}. It is part of the replicated state, so it orders with the writes and outlasts any leader. */
@@ -31,6 +30,6 @@ final class ShardFence {
             return isFenced ? BatchResults.encodeFailure(Code.FAILED_PRECONDITION, WriteFence.MESSAGE) : null;
         }
         return BatchResults.encodeCommit(
-                index, List.of(isFenced ? ChangeOutcome.APPLIED_TO_EXISTING : ChangeOutcome.APPLIED_TO_ABSENT));
+                index, isFenced ? ChangeOutcome.APPLIED_TO_EXISTING : ChangeOutcome.APPLIED_TO_ABSENT);
     }
 }

@@ -4,6 +4,7 @@ import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.feature.Scope;
@@ -111,7 +112,11 @@ public interface ShardReplica {
      *
      * @param index a replica that has applied this index has the batch
      */
-    record Commit(long index, List<ChangeOutcome> outcomes) {}
+    record Commit(long index, List<ChangeResult> results) {
+        public List<ChangeOutcome> outcomes() {
+            return ChangeResult.toOutcomes(results);
+        }
+    }
 
     /**
      * Commits an encoded {@link ChangeBatch} through the shard's leader. Never blocks. Completes once a majority of the

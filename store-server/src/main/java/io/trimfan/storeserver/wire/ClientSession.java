@@ -250,7 +250,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             throw new TrimfanException(Code.UNAVAILABLE, "a batch has no deadline, which the shard requires");
         }
         return replica.submitBatch(batch, protocolVersion >= MIN_PROTOCOL_VERSION_WITH_PROBES ? probes : null)
-                .thenApply(commit -> new Reply.Committed(commit.index(), commit.outcomes()));
+                .thenApply(commit -> new Reply.Committed(commit.index(), commit.results()));
     }
 
     @Override

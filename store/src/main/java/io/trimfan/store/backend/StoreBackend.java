@@ -2,6 +2,7 @@ package io.trimfan.store.backend;
 
 import com.google.common.collect.Iterables;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.LiveRow;
@@ -20,10 +21,14 @@ public interface StoreBackend extends AutoCloseable {
     /**
      * The outcome of {@link ChangeWriter#submitChanges}.
      *
-     * @param outcomes what each change did
+     * @param results what each change did
      * @param synced completes when the changes are durable
      */
-    record Commit(List<ChangeOutcome> outcomes, CompletableFuture<?> synced) {}
+    record Commit(List<ChangeResult> results, CompletableFuture<?> synced) {
+        public List<ChangeOutcome> outcomes() {
+            return ChangeResult.toOutcomes(results);
+        }
+    }
 
     /**
      * One shard's answer to a fetch.

@@ -112,7 +112,7 @@ public final class WriteQueue implements ChangeWriter {
         int offset = 0;
         for (Batch batch : group) {
             int endOffset = offset + batch.changes().size();
-            batch.result().complete(new Commit(commit.outcomes().subList(offset, endOffset), commit.synced()));
+            batch.result().complete(new Commit(commit.results().subList(offset, endOffset), commit.synced()));
             offset = endOffset;
         }
     }

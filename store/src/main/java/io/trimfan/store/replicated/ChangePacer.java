@@ -3,7 +3,7 @@ package io.trimfan.store.replicated;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.store.backend.RowChange;
@@ -28,15 +28,15 @@ record ChangePacer(Function<List<RowChange>, Commit> committer, LongSupplier clo
 
     /** Blocks. After a failure, the earlier slices remain applied. */
     Commit commitChanges(List<RowChange> changes) {
-        List<ChangeOutcome> outcomes = new ArrayList<>();
+        List<ChangeResult> results = new ArrayList<>();
         long targetNanos = TARGET_NANOS;
         int sliceCount = MIN_SLICE_COUNT;
-        while (outcomes.size() < changes.size()) {
-            int startIndex = outcomes.size();
+        while (results.size() < changes.size()) {
+            int startIndex = results.size();
             long startNanos = clock.getAsLong();
-            outcomes.addAll(committer
+            results.addAll(committer
                     .apply(takeSlice(changes.subList(startIndex, changes.size()), sliceCount))
-                    .outcomes());
+                    .results());
             long elapsedNanos = Math.max(1, clock.getAsLong() - startNanos);
             if (startIndex == 0) {
                 // If the round trip itself is slow, small slices would only reduce the throughput.
@@ -47,7 +47,7 @@ record ChangePacer(Function<List<RowChange>, Commit> committer, LongSupplier clo
                     MIN_SLICE_COUNT,
                     Math.min(MAX_SLICE_COUNT, MAX_GROWTH_FACTOR * sliceCount));
         }
-        return new Commit(outcomes, completedFuture(true));
+        return new Commit(results, completedFuture(true));
     }
 
     private static List<RowChange> takeSlice(List<RowChange> changes, int maxCount) {

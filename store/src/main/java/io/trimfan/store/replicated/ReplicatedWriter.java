@@ -7,6 +7,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.ImportPart;
 import io.trimfan.core.change.StoredEntity;
@@ -66,21 +67,21 @@ final class ReplicatedWriter implements ChangeWriter {
                         index -> changes.get(index).getKey().computeShard(queues.size())));
         changes.forEach(change -> checkSize(change.change()));
         indexesByShard.keySet().forEach(shard -> writers.get(shard).checkAvailable());
-        CompletableFuture<ChangeOutcome[]> outcomes = completedFuture(new ChangeOutcome[changes.size()]);
+        CompletableFuture<ChangeResult[]> results = completedFuture(new ChangeResult[changes.size()]);
         for (int shard = 0; shard < queues.size(); shard++) {
             List<Integer> indexes = indexesByShard.getOrDefault(shard, List.of());
             // An empty call waits for all earlier ones, as in the other backends.
             if (!indexes.isEmpty() || changes.isEmpty()) {
-                outcomes = outcomes.thenCombine(
+                results = results.thenCombine(
                         submitToShard(shard, indexes.stream().map(changes::get).toList()), (all, commit) -> {
                             for (int position = 0; position < indexes.size(); position++) {
-                                all[indexes.get(position)] = commit.outcomes().get(position);
+                                all[indexes.get(position)] = commit.results().get(position);
                             }
                             return all;
                         });
             }
         }
-        return outcomes.thenApply(all -> new Commit(List.of(all), completedFuture(true)));
+        return results.thenApply(all -> new Commit(List.of(all), completedFuture(true)));
     }
 
     private CompletableFuture<Commit> submitToShard(int shard, List<RowChange> changes) {
@@ -119,11 +120,11 @@ final class ReplicatedWriter implements ChangeWriter {
         }
         Commit commit =
                 committer.apply(changes.stream().filter(omitsFeatures.negate()).toList());
-        Iterator<ChangeOutcome> committed = commit.outcomes().iterator();
-        List<ChangeOutcome> outcomes = new ArrayList<>();
-        changes.forEach(
-                change -> outcomes.add(omitsFeatures.test(change) ? ChangeOutcome.OLD_RULE_VERSION : committed.next()));
-        return new Commit(outcomes, commit.synced());
+        Iterator<ChangeResult> committed = commit.results().iterator();
+        List<ChangeResult> results = new ArrayList<>();
+        changes.forEach(change -> results.add(
+                omitsFeatures.test(change) ? ChangeResult.of(ChangeOutcome.OLD_RULE_VERSION) : committed.next()));
+        return new Commit(results, commit.synced());
     }
 
     private Commit commitChanges(
@@ -152,9 +153,9 @@ final class ReplicatedWriter implements ChangeWriter {
                 .recordChanges(
                         changes.stream().map(RowChange::getKey).toList(),
                         replies.stream().mapToLong(Reply.Committed::index).max().orElse(0));
-        List<ChangeOutcome> outcomes =
-                replies.stream().flatMap(reply -> reply.outcomes().stream()).toList();
-        return new Commit(lastPartIndexes.stream().map(outcomes::get).toList(), completedFuture(true));
+        List<ChangeResult> results =
+                replies.stream().flatMap(reply -> reply.results().stream()).toList();
+        return new Commit(lastPartIndexes.stream().map(results::get).toList(), completedFuture(true));
     }
 
     /** An entity can be larger than any one write, and so than a batch. */

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.io.MoreFiles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
@@ -231,7 +231,7 @@ public final class SqliteBackend implements StoreBackend {
     }
 
     private Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
-        List<ChangeOutcome> outcomes = new ArrayList<>();
+        List<ChangeResult> results = new ArrayList<>();
         ChangeRule rule = layouts.createRule();
         try {
             openFiles.checkUnchanged();
@@ -249,14 +249,14 @@ public final class SqliteBackend implements StoreBackend {
                     ChangeRule.Result result = rule.applyChange(previous, change.change(), commitMillis);
                     writeConnection.writeEntity(
                             change.getKey(), previous, result.entity(), result.getSweepMillis(commitMillis));
-                    outcomes.add(result.outcome());
+                    results.add(result.change());
                 }
             });
             openFiles.checkUnchanged();
         } catch (SQLException e) {
             throw handleFailure(writeConnection, e);
         }
-        return new Commit(outcomes, completedFuture(null));
+        return new Commit(results, completedFuture(null));
     }
 
     private TrimfanException handleFailure(SqliteConnection connection, SQLException failure) {

@@ -7,7 +7,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lettuce.core.ScriptOutputType;
-import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
@@ -51,7 +51,7 @@ final class OptimisticWrite {
     private final long startMillis;
     private final boolean serverEvicts;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
-    private final ChangeOutcome[] outcomes;
+    private final ChangeResult[] results;
     private final Map<EntityKey, List<Integer>> pendingIndexesByKey = new LinkedHashMap<>();
     private final long ticket;
     private Duration leaseDuration = MIN_LEASE_DURATION;
@@ -65,7 +65,7 @@ final class OptimisticWrite {
         // The server may get its maxmemory after this write.
         serverEvicts = server.node().isRebuildable() && info.hasEvictionPolicy();
         ticket = startMillis * 1000 + ThreadLocalRandom.current().nextInt(1000);
-        outcomes = new ChangeOutcome[changes.size()];
+        results = new ChangeResult[changes.size()];
         for (int index = 0; index < changes.size(); index++) {
             pendingIndexesByKey
                     .computeIfAbsent(changes.get(index).getKey(), _ -> new ArrayList<>())
@@ -73,7 +73,7 @@ final class OptimisticWrite {
         }
     }
 
-    List<ChangeOutcome> applyChanges() {
+    List<ChangeResult> applyChanges() {
         while (!pendingIndexesByKey.isEmpty()) {
             if (server.hasTimedOut()) {
                 throw server.createFailure("did not apply the changes of %d entities within %d s"
@@ -93,7 +93,7 @@ final class OptimisticWrite {
                 Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
             }
         }
-        return List.of(outcomes);
+        return List.of(results);
     }
 
     private void runPipeline(List<List<EntityKey>> batches) {
@@ -132,7 +132,7 @@ final class OptimisticWrite {
             for (int index : requireNonNull(pendingIndexesByKey.get(keys.get(position)))) {
                 ChangeRule.Result result =
                         rule.applyChange(next, changes.get(index).change(), commitMillis);
-                outcomes[index] = result.outcome();
+                results[index] = result.change();
                 next = result.entity();
                 expiryMillis = result.getSweepMillis(commitMillis);
             }

@@ -9,7 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.async.RedisScriptingAsyncCommands;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
@@ -45,9 +45,9 @@ record ValkeyWriter(
                 server.awaitReply(server.getCommands().hset(ValkeyKeys.LAYOUTS, field, layout.toJson()));
             }
         }
-        List<ChangeOutcome> outcomes = new OptimisticWrite(server, layouts.createRule(), changes, info).applyChanges();
+        List<ChangeResult> results = new OptimisticWrite(server, layouts.createRule(), changes, info).applyChanges();
         confirmCommit(server, info);
-        return new StoreBackend.Commit(outcomes, requestSync(server));
+        return new StoreBackend.Commit(results, requestSync(server));
     }
 
     /** See {@link ValkeyBackend#setFenced}. */

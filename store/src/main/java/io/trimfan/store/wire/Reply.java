@@ -2,6 +2,7 @@ package io.trimfan.store.wire;
 
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -50,7 +51,11 @@ public sealed interface Reply extends StoreMessage {
     record Sample(List<EntityKey> keys) implements Reply {}
 
     /** A majority of the voters has the batch on disk, at or before {@code index}. */
-    record Committed(long index, List<ChangeOutcome> outcomes) implements Reply {}
+    record Committed(long index, List<ChangeResult> results) implements Reply {
+        public List<ChangeOutcome> outcomes() {
+            return ChangeResult.toOutcomes(results);
+        }
+    }
 
     /** The JSON of layouts, and entities as imports. */
     record ScanPage(List<byte[]> layouts, List<EntityChange> entities) implements Reply {}

@@ -8,6 +8,7 @@ import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -19,6 +20,7 @@ import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.Payload;
 import io.trimfan.transport.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -179,7 +181,9 @@ public final class StoreCodec {
                                 Code.TOO_LARGE, "a change would make a group or an entity exceed its size limit"),
                         protocolVersion);
             case Reply.Committed commit -> {
-                writeBytes(body.writeLongLE(commit.index()), ChangeOutcome.encodeAll(commit.outcomes()));
+                List<ChangeResult> results =
+                        protocolVersion < 4 ? Lists.transform(commit.outcomes(), ChangeResult::of) : commit.results();
+                writeBytes(body.writeLongLE(commit.index()), ChangeResult.encodeAll(results));
                 yield COMMITTED;
             }
             case Reply.ScanPage page -> {
@@ -240,7 +244,8 @@ public final class StoreCodec {
                                         readList(body, buffer -> RowTransition.ofUnspecified(readKey(buffer)))));
             case LAYOUT -> new Reply.Layout(readNullableBytes(body));
             case SAMPLE -> new Reply.Sample(readList(body, StoreCodec::readKey));
-            case COMMITTED -> new Reply.Committed(body.readLongLE(), ChangeOutcome.decodeAll(readBytes(body)));
+            case COMMITTED ->
+                new Reply.Committed(body.readLongLE(), ChangeResult.decodeAll(ByteBuffer.wrap(readBytes(body))));
             case SCAN_PAGE ->
                 new Reply.ScanPage(readList(body, StoreCodec::readBytes), readList(body, StoreCodec::readImport));
             default -> throw new ProtocolException("message type %d is not of the feature store's protocol", type);

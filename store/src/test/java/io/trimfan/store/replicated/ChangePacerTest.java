@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreBackend.Commit;
@@ -65,7 +66,7 @@ class ChangePacerTest {
                     durations.add(roundTrip.plus(changeTime.multipliedBy(slice.size())));
                     nowNanos += durations.getLast().toNanos();
                     return new Commit(
-                            Collections.nCopies(slice.size(), ChangeOutcome.APPLIED_TO_EXISTING),
+                            Collections.nCopies(slice.size(), ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING)),
                             completedFuture(true));
                 },
                 () -> nowNanos);

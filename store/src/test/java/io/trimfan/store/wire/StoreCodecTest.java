@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
+import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
@@ -20,13 +21,18 @@ import io.trimfan.transport.Frame;
 import io.trimfan.transport.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 final class StoreCodecTest {
+    private static final ChangeResult PARTIAL_RESULT = new ChangeResult(
+            ChangeOutcome.APPLIED_IN_PART, Map.of(-1L, ChangeOutcome.STALE_EVENT, 2L, ChangeOutcome.NOTHING_TO_UPDATE));
+
     @Property(seed = "1", tries = 50)
     void decodesWhatItEncodes(@ForAll long number, @ForAll byte[] bytes, @ForAll boolean flag) {
         for (StoreMessage message : createMessages(number, bytes, flag)) {
@@ -68,6 +74,13 @@ final class StoreCodecTest {
         assertThat(StoreCodec.decode(frame).message())
                 .isEqualTo(new Reply.Changes(
                         5, 6, false, true, EncodedTransitions.of(List.of(RowTransition.ofUnspecified(key)))));
+    }
+
+    @Test
+    void clientOfVersion3GetsOneBytePerOutcome() {
+        Frame frame = encodeFrame(1, new Reply.Committed(5, List.of(PARTIAL_RESULT)), 3);
+
+        assertThat(ByteBufUtil.hexDump(frame.body().buffer())).isEqualTo("0500000000000000" + "01000000" + "02");
     }
 
     @Test
@@ -139,7 +152,10 @@ final class StoreCodecTest {
                                 new RowTransition(keys.getLast(), number, 3, Set.of("counts", "image"))))),
                 new Reply.Layout(flag ? bytes : null),
                 new Reply.Sample(keys),
-                new Reply.Committed(number, List.of(ChangeOutcome.values())),
+                new Reply.Committed(
+                        number,
+                        Stream.of(ChangeOutcome.values()).map(ChangeResult::of).toList()),
+                new Reply.Committed(number, List.of(PARTIAL_RESULT, PARTIAL_RESULT)),
                 new Reply.ScanPage(
                         List.of(bytes),
                         List.of(EntityChange.ofImport(Scope.USER, number, new StoredEntity(bytes, new byte[] {1})))));

@@ -87,11 +87,11 @@ public final class FeatureWriteHandler {
         pendingBodyBytes.addAndGet(bodyBytes);
         // A failed batch keeps the cached rows, which an outage needs. The change feed reports any part that was
         // applied.
-        return write.outcomes()
+        return write.results()
                 .whenComplete((_, _) -> pendingBodyBytes.addAndGet(-bodyBytes))
-                .thenApply(outcomes -> {
+                .thenApply(results -> {
                     service.invalidateRows(batch.scope(), ids);
-                    return new BatchResult(batch, write, outcomes);
+                    return new BatchResult(batch, write, results);
                 });
     }
 

@@ -2,6 +2,7 @@ package io.trimfan.root.api.grpc;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
@@ -155,6 +156,7 @@ public enum GrpcCodec implements ApiCodec {
                         .setIndex(row.index())
                         .setId(row.id())
                         .setReason(row.reason())
+                        .setGroup(Strings.nullToEmpty(row.group()))
                         .build())
                 .toList();
     }

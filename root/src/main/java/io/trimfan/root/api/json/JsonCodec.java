@@ -97,11 +97,15 @@ public enum JsonCodec implements ApiCodec {
 
     private static HttpData encodeWithSkippedRows(ObjectNode response, BatchResult result) {
         ArrayNode skipped = response.putArray("skipped");
-        result.listSkippedRows()
-                .forEach(row -> skipped.addObject()
-                        .put("index", row.index())
-                        .put("id", Long.toString(row.id()))
-                        .put("reason", row.reason()));
+        for (BatchResult.SkippedRow row : result.listSkippedRows()) {
+            ObjectNode entry = skipped.addObject()
+                    .put("index", row.index())
+                    .put("id", Long.toString(row.id()))
+                    .put("reason", row.reason());
+            if (row.group() != null) {
+                entry.put("group", row.group());
+            }
+        }
         return toContent(response);
     }
 
