@@ -34,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredClusterTest {
     private static final Pattern PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:|  - )\\d{5}\\b");
 
+    /** The index of candidate 20 in the stored request. */
+    private static final int DELETED_INDEX = 19;
+
     @TempDir
     private Path directory;
 
@@ -109,8 +112,23 @@ class StoredClusterTest {
         ObjectNode response = (ObjectNode) cluster.scoreJson(Files.readString(directory.resolve("request.json")));
         ObjectNode expected = readStoredResponse();
         assertThat(expected.at("/results/0/version").asText()).as("the canary").isEqualTo("2");
+        // The archives of 729a25e9 have a deletion, which the store reports for only 7 days after they were made.
+        if (response.path("debug_inputs").path(DELETED_INDEX).has("_entity_deleted")) {
+            markCandidateDeleted(expected);
+        }
         List<String> keys = List.of("results", "user_revision", "candidate_revisions", "debug_inputs");
         assertThat(response.retain(keys)).isEqualTo(expected.retain(keys)).hasSameSizeAs(keys);
+    }
+
+    /** Earlier releases listed a deleted candidate as unknown. */
+    private static void markCandidateDeleted(ObjectNode response) {
+        response.withObject("/debug_inputs/" + DELETED_INDEX).put("_entity_deleted", true);
+        for (JsonNode unscored : response.get("results").findParents("reason")) {
+            if (unscored.get("index").asInt() == DELETED_INDEX) {
+                assertThat(unscored.get("reason").asText()).isEqualTo("ENTITY_NOT_FOUND");
+                ((ObjectNode) unscored).put("reason", "ENTITY_DELETED").putNull("feature");
+            }
+        }
     }
 
     private ObjectNode readStoredResponse() throws IOException {

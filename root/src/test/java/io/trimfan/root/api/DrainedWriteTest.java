@@ -12,6 +12,7 @@ import io.trimfan.api.v1.EntityScope;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
@@ -45,6 +46,7 @@ class DrainedWriteTest {
     /** Its commit in progress ends 2 s after it is told to stop. */
     private FeatureStore createStore() {
         return Reflection.newProxy(FeatureStore.class, (_, method, _) -> switch (method.getName()) {
+            case "getAccess" -> StoreAccess.READ_WRITE;
             case "getShardCount" -> 1;
             case "getPendingWriteCount" -> 0;
             case "submitRows" -> {

@@ -16,6 +16,7 @@ import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.root.admission.RootMemory;
@@ -111,6 +112,7 @@ class StalledShardWriteTest {
 
     private FeatureStore createStore() {
         return Reflection.newProxy(FeatureStore.class, (_, method, arguments) -> switch (method.getName()) {
+            case "getAccess" -> StoreAccess.READ_WRITE;
             case "getShardCount" -> SHARD_COUNT;
             case "getPendingWriteCount" -> stalledShards.count(arguments[0]);
             case "submitRows" -> submitRow((EntityEvent) ((List<?>) arguments[1]).getFirst());
