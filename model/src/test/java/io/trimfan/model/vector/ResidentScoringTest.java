@@ -9,14 +9,21 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.column.WordLayout;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.testing.FeatureArbitraries;
 import io.trimfan.core.testing.FeatureProviders;
 import io.trimfan.core.testing.RandomRequest;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
+import io.trimfan.model.Network;
 import io.trimfan.model.ReferenceScorer;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.network.Input;
+import io.trimfan.model.network.Operands;
+import io.trimfan.model.network.Operation;
+import io.trimfan.model.network.ProgramBuilder;
+import io.trimfan.model.network.ScalarType;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.table.ResidentDecoder;
 import io.trimfan.resident.table.RowTable;
@@ -75,7 +82,10 @@ class ResidentScoringTest implements FeatureProviders {
             }
             ResidentDecoder decoder = new ResidentDecoder(memory);
             for (Model model : List.of(
-                    models.generateLinearModel(), models.generateEnsemble(false), models.generateLinearModel())) {
+                    models.generateLinearModel(),
+                    models.generateEnsemble(false),
+                    createNetwork(signature),
+                    models.generateLinearModel())) {
                 float[] expected = new float[rows.size()];
                 for (int row = 0; row < expected.length; row++) {
                     expected[row] = ReferenceScorer.scoreRow(model, values.get(row));
@@ -88,6 +98,28 @@ class ResidentScoringTest implements FeatureProviders {
                 }
             }
         }
+    }
+
+    /** Returns the sum of the sines of all elements, so that no value hides another by its magnitude. */
+    private static Network createNetwork(Signature signature) {
+        ProgramBuilder builder = new ProgramBuilder();
+        int sum = Operands.ZERO;
+        for (Feature feature : signature.getFeatures()) {
+            Input.ListShape shape = feature.list() ? new Input.ListShape(1, 0, false, true) : null;
+            int candidateIndex = feature.scope().isPerCandidate() ? 0 : ProgramBuilder.ALL_CANDIDATES;
+            for (int index = 0; index < feature.getElementCount(); index++) {
+                Input input = new Input(feature, index, ScalarType.FLOAT, Operands.ONE, shape);
+                int value = builder.addInput(candidateIndex, index, () -> input);
+                // A float64 may round to an infinity.
+                int bounded = builder.applyOperation(
+                        Operation.MIN,
+                        builder.applyOperation(Operation.ABS, value, Operands.ZERO),
+                        Operands.ofFloat(Float.MAX_VALUE));
+                sum = builder.applyOperation(
+                        Operation.ADD, sum, builder.applyOperation(Operation.SIN, bounded, Operands.ZERO));
+            }
+        }
+        return new Network(builder.buildProgram(new int[] {sum}), List.of("score"));
     }
 
     private static Function<TiledBatch, float[]> createScorer(Model model) {
