@@ -121,3 +121,27 @@ of the profile is flat, so the larger saving is to stop the cluster before check
 Loading 400,000 full rows took 66 µs of the loader's CPU per row, and 75 to 93 µs on each voter, of which 18 µs are on the one thread that applies
 the log. A rehearsal with 10 million rows of 30 features and 8 candidates per request loaded one shard in 126 s. Three drivers with 2 GB of heap
 then sent 3,000 requests per second, and finished 14 s after the traffic, while the cluster was being stopped. Full rows were not rehearsed.
+
+### 30,000 requests per second
+
+A synthetic history of 10 million posts and 150 s of updates, on 3 cores of a busy host, in three alternating runs. A row that was only loaded is now
+one revision in an array instead of an object.
+
+| Updates per second | Checker's heap before, after | Its construction before, after | History sent to each driver |
+| ---: | --- | --- | ---: |
+| 2,000 | 702 MB, 326 MB | 1.1 to 1.5 s, 0.8 to 1.3 s | 100 MB |
+| 20,000 | 930 MB, 585 MB | 3.5 to 4.6 s, 2.5 to 3.6 s | 137 MB |
+
+I had expected the list of outcomes to be the limit. It is not: `bench merge` read 4.5 million synthetic ones from 30 drivers, 295 MB of JSON, in 9.5 s
+with a heap of 512 MB. So they stay exact. What remains is the reference's 6 ms per request, which is 7.5 CPU hours for such a run.
+
+## Did the rollout happen?
+
+Once a version loads for seconds, a run could pass although its canary never scored. Responses show how long a canary scored. They cannot show that a
+promotion converged, because roots avoid the leaves that still load, so the coordinator polls the registry for that.
+
+A fixed 10 s does not fit the short workloads, whose schedules leave a canary 4 to 10 s. A fixed share would have weakened the main job, which leaves exactly
+15 s. So the requirement is 10 s from a window of 15 s, and falls continuously below that. Faults are taken out of the window: on two oversubscribed cores, a
+canary of `row-reuse-faults` scored for 0 s while a killed leaf was still starting. The price is that a fault which covers a window turns its check off.
+
+With the caches of 6331c605, the oldest row was 1.2 to 1.6 s old in five runs, three of them beside busy loops, so the limit of 2 s has little slack.

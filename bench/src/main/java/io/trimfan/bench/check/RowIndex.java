@@ -75,15 +75,30 @@ final class RowIndex {
         }
     }
 
-    // Most of millions of rows are written once, and an array finds them with fewer cache misses than a map.
-    private final @Nullable RowVersion[] latestUsers;
-    private final @Nullable RowVersion[] latestCandidates;
+    /**
+ * The latest rows of one scope, by ID. Most of millions of rows are written once, and need no object.
+ *
+ * @param loadedRevisions 0 unless the entity has only its first write
+ * @param rewrittenRows set for the other entities
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+private record LatestRows(long[] loadedRevisions, @Nullable RowVersion[] rewrittenRows) {
+LatestRows(int entityCount) {
+this(new long[entityCount], new RowVersion[entityCount]);
+}
+}
+
+/** The content of every row that has only its first write. */
+private static final RowVersion LOADED_ROW = new RowVersion(Scope.CANDIDATE, -1, 0, 0, WrittenGroups.INITIAL, null);
+
+private final LatestRows latestUsers;
+private final LatestRows latestCandidates;
     private final Map<Long, RowVersion> otherRowByRevision = new HashMap<>();
     private final Map<Long, RowWrite> creationById = new HashMap<>();
 
     RowIndex(Workload workload, List<RowWrite> writes) {
-        latestUsers = new RowVersion[workload.userCount()];
-        latestCandidates = new RowVersion[workload.candidateCount()];
+        latestUsers = new LatestRows(workload.userCount());
+        latestCandidates = new LatestRows(workload.candidateCount());
         for (RowWrite write : writes) {
             if (write.expiry() == null) {
                 addWrite(write, getLatestRows(write.scope()));
@@ -96,8 +111,12 @@ final class RowIndex {
     /** Returns null if the benchmark never gave the entity that revision. */
     @Nullable
     RowVersion findRow(Scope scope, long id, long revision) {
-        @Nullable RowVersion[] latestById = getLatestRows(scope);
-        RowVersion latest = id >= 0 && id < latestById.length ? latestById[(int) id] : null;
+        LatestRows latestRows = getLatestRows(scope);
+boolean isLoaded = id >= 0 && id < latestRows.loadedRevisions.length;
+if (isLoaded && revision != 0 && latestRows.loadedRevisions[(int) id] == revision) {
+return LOADED_ROW;
+}
+RowVersion latest = isLoaded ? latestRows.rewrittenRows[(int) id] : null;
         RowVersion row = latest != null && latest.revision == revision ? latest : otherRowByRevision.get(revision);
         return row != null && row.scope == scope && row.id == id ? row : null;
     }
@@ -118,21 +137,28 @@ final class RowIndex {
         }
     }
 
-    private @Nullable RowVersion[] getLatestRows(Scope scope) {
+    private LatestRows getLatestRows(Scope scope) {
         return scope == Scope.USER ? latestUsers : latestCandidates;
     }
 
-    private void addWrite(RowWrite write, @Nullable RowVersion[] latestById) {
+    private void addWrite(RowWrite write, LatestRows latestRows) {
         Map<WrittenGroups, WrittenGroups> transitions = new HashMap<>();
         for (int index = 0; index < write.ids().length; index++) {
             int id = write.ids()[index];
-            RowVersion previous = latestById[id];
+            RowVersion previous = latestRows.rewrittenRows[id];
+if (latestRows.loadedRevisions[id] != 0) {
+previous = new RowVersion(write.scope(), id, latestRows.loadedRevisions[id], 0, WrittenGroups.INITIAL, null);
+latestRows.loadedRevisions[id] = 0;
+} else if (previous == null && write.generations()[index] == 0 && write.addedGroup() == null) {
+latestRows.loadedRevisions[id] = write.firstRevision() + index;
+continue;
+}
             for (RowVersion row = previous; row != null && row.supersededAt > write.appliedAt(); row = row.previous) {
                 row.supersededAt = write.appliedAt();
             }
             WrittenGroups groups = transitions.computeIfAbsent(
                     previous == null ? WrittenGroups.INITIAL : previous.groups, before -> before.applyWrite(write));
-            latestById[id] = new RowVersion(
+            latestRows.rewrittenRows[id] = new RowVersion(
                     write.scope(), id, write.firstRevision() + index, write.generations()[index], groups, previous);
             if (previous != null) {
                 otherRowByRevision.put(previous.revision, previous);
