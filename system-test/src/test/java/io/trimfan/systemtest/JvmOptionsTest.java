@@ -25,7 +25,6 @@ class JvmOptionsTest {
             "io.netty.buffer",
             "java.lang",
             "java.net",
-            "java.util.concurrent.locks",
             "java.util.jar",
             "java.util.zip",
             "jdk.internal.classfile",

@@ -15,13 +15,13 @@ class RowReuseTest {
                         "../workloads/row-reuse-faults.json",
                         "--json",
                         "--row-reuse=on",
-                        "--feature-store=sqlite",
-                        "--leaf-option=row-cache-megabytes=1")
+                        "--feature-store=sqlite")
                 .assertSuccess()
                 .parseJson();
 
         assertThat(report.get("checked_score_count").asInt()).isGreaterThan(100_000);
         assertThat(report.get("wrong_score_count").asInt()).isZero();
+        assertThat(report.get("resident_reply_fraction").asDouble()).isGreaterThan(0.9);
         assertThat(report.get("events")).hasSizeGreaterThanOrEqualTo(6);
         assertThat(report.at("/bytes/sent_per_request").asDouble())
                 .isLessThan(0.6 * report.at("/bytes/required_per_request").asDouble());

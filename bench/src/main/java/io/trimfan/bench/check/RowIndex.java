@@ -76,23 +76,24 @@ final class RowIndex {
     }
 
     /**
- * The latest rows of one scope, by ID. Most of millions of rows are written once, and need no object.
- *
- * @param loadedRevisions 0 unless the entity has only its first write
- * @param rewrittenRows set for the other entities
- */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-private record LatestRows(long[] loadedRevisions, @Nullable RowVersion[] rewrittenRows) {
-LatestRows(int entityCount) {
-this(new long[entityCount], new RowVersion[entityCount]);
-}
-}
+     * The latest rows of one scope, by ID. Most of millions of rows are written once, and need no object.
+     *
+     * @param loadedRevisions 0 unless the entity has only its first write
+     * @param rewrittenRows set for the other entities
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record LatestRows(
+            long[] loadedRevisions, @Nullable RowVersion[] rewrittenRows) {
+        LatestRows(int entityCount) {
+            this(new long[entityCount], new RowVersion[entityCount]);
+        }
+    }
 
-/** The content of every row that has only its first write. */
-private static final RowVersion LOADED_ROW = new RowVersion(Scope.CANDIDATE, -1, 0, 0, WrittenGroups.INITIAL, null);
+    /** The content of every row that has only its first write. */
+    private static final RowVersion LOADED_ROW = new RowVersion(Scope.CANDIDATE, -1, 0, 0, WrittenGroups.INITIAL, null);
 
-private final LatestRows latestUsers;
-private final LatestRows latestCandidates;
+    private final LatestRows latestUsers;
+    private final LatestRows latestCandidates;
     private final Map<Long, RowVersion> otherRowByRevision = new HashMap<>();
     private final Map<Long, RowWrite> creationById = new HashMap<>();
 
@@ -112,11 +113,11 @@ private final LatestRows latestCandidates;
     @Nullable
     RowVersion findRow(Scope scope, long id, long revision) {
         LatestRows latestRows = getLatestRows(scope);
-boolean isLoaded = id >= 0 && id < latestRows.loadedRevisions.length;
-if (isLoaded && revision != 0 && latestRows.loadedRevisions[(int) id] == revision) {
-return LOADED_ROW;
-}
-RowVersion latest = isLoaded ? latestRows.rewrittenRows[(int) id] : null;
+        boolean isLoaded = id >= 0 && id < latestRows.loadedRevisions.length;
+        if (isLoaded && revision != 0 && latestRows.loadedRevisions[(int) id] == revision) {
+            return LOADED_ROW;
+        }
+        RowVersion latest = isLoaded ? latestRows.rewrittenRows[(int) id] : null;
         RowVersion row = latest != null && latest.revision == revision ? latest : otherRowByRevision.get(revision);
         return row != null && row.scope == scope && row.id == id ? row : null;
     }
@@ -146,13 +147,14 @@ RowVersion latest = isLoaded ? latestRows.rewrittenRows[(int) id] : null;
         for (int index = 0; index < write.ids().length; index++) {
             int id = write.ids()[index];
             RowVersion previous = latestRows.rewrittenRows[id];
-if (latestRows.loadedRevisions[id] != 0) {
-previous = new RowVersion(write.scope(), id, latestRows.loadedRevisions[id], 0, WrittenGroups.INITIAL, null);
-latestRows.loadedRevisions[id] = 0;
-} else if (previous == null && write.generations()[index] == 0 && write.addedGroup() == null) {
-latestRows.loadedRevisions[id] = write.firstRevision() + index;
-continue;
-}
+            if (latestRows.loadedRevisions[id] != 0) {
+                previous = new RowVersion(
+                        write.scope(), id, latestRows.loadedRevisions[id], 0, WrittenGroups.INITIAL, null);
+                latestRows.loadedRevisions[id] = 0;
+            } else if (previous == null && write.generations()[index] == 0 && write.addedGroup() == null) {
+                latestRows.loadedRevisions[id] = write.firstRevision() + index;
+                continue;
+            }
             for (RowVersion row = previous; row != null && row.supersededAt > write.appliedAt(); row = row.previous) {
                 row.supersededAt = write.appliedAt();
             }

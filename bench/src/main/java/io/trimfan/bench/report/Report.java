@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startupSeconds null unless the benchmark started the cluster
  * @param violations one sentence per broken promise
- * @param oneExchangeFraction null if the roots counted no reply
+ * @param residentReplyFraction null if the roots counted no reply
  * @param storeRowsPerCandidate null if the roots do not count the rows that they read
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -41,13 +41,14 @@ public record Report(
         long refusedCount,
         long failedCount,
         long signatureRejectionCount,
+        long rowsUnavailableCount,
         double rollbackSecondsMax,
         Latency latencyMs,
         double worstSecondP99Ms,
         Latency refusalLatencyMs,
         Latency sendDelayMs,
         ByteCounts bytes,
-        @Nullable Double oneExchangeFraction,
+        @Nullable Double residentReplyFraction,
         @Nullable Double storeRowsPerCandidate,
         Map<String, Double> cpuMsPerRequest,
         Map<String, Long> incompleteCauses,

@@ -107,7 +107,8 @@ public final class ReportBuilder {
                 countOutcomes(outcomes, Kind.LATE) + countOutcomes(outcomes, Kind.TIMED_OUT),
                 countOutcomes(outcomes, Kind.REFUSED),
                 countOutcomes(outcomes, Kind.FAILED),
-                RootFigures.countSignatureRejections(measurements),
+                RootFigures.countRejections(measurements, "SIGNATURE_MISMATCH"),
+                RootFigures.countRejections(measurements, "ROWS_UNAVAILABLE"),
                 rollbackSeconds,
                 computeLatency(outcomes),
                 timeline.stream().mapToDouble(Report.Second::p99Ms).max().orElse(0),
@@ -116,7 +117,7 @@ public final class ReportBuilder {
                         .mapToDouble(Outcome::latencyMillis)),
                 Report.Latency.of(outcomes.stream().mapToDouble(Outcome::sendDelayMillis)),
                 bytes,
-                RootFigures.computeOneExchangeFraction(rootCounters),
+                RootFigures.computeResidentReplyFraction(rootCounters),
                 computeStoreRowsPerCandidate(rootCounters),
                 computeCpuMillis(),
                 Maps.toMap(

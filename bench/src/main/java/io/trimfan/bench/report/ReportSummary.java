@@ -97,10 +97,14 @@ public final class ReportSummary {
                             "%s, %s of them during the traffic",
                             formatBytes(bytes.loaded()), formatBytes(bytes.loadedDuringTraffic())));
         }
-        if (report.oneExchangeFraction() != null) {
+        if (report.residentReplyFraction() != null) {
             lines.put(
-                    "exchanges",
-                    formatText("%.2f%% of the leaves' replies took one", report.oneExchangeFraction() * 100));
+                    "resident rows",
+                    formatText(
+                            "%.2f%% of the leaves' replies; %,d rejected as ROWS_UNAVAILABLE, %,d requests restarted for values",
+                            report.residentReplyFraction() * 100,
+                            report.rowsUnavailableCount(),
+                            report.rootCounters().getOrDefault("value_restarts", 0L)));
         }
         if (report.storeRowsPerCandidate() != null) {
             lines.put("store", formatText("%.4f rows read per candidate", report.storeRowsPerCandidate()));

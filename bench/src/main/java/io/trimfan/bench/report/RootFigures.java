@@ -30,14 +30,14 @@ final class RootFigures {
         return counters;
     }
 
-    /** Returns the share of the leaves' replies that needed no second exchange, or null if none was counted. */
-    static @Nullable Double computeOneExchangeFraction(Map<String, Long> counters) {
+    /** Returns the share of the leaves' replies that were to resident frames, or null if none was counted. */
+    static @Nullable Double computeResidentReplyFraction(Map<String, Long> counters) {
         long replyCount = counters.getOrDefault("replies", 0L);
-        return replyCount == 0 ? null : 1 - (double) counters.getOrDefault("repaired_replies", 0L) / replyCount;
+        return replyCount == 0 ? null : (double) counters.getOrDefault("resident_replies", 0L) / replyCount;
     }
 
-    static long countSignatureRejections(Measurements measurements) {
-        return Math.round(measurements.getCounter("trimfan_root_rejections_total{reason=\"SIGNATURE_MISMATCH\"}"));
+    static long countRejections(Measurements measurements, String reason) {
+        return Math.round(measurements.getCounter("trimfan_root_rejections_total{reason=\"" + reason + "\"}"));
     }
 
     static Map<String, Report.Stage> extractStages(Measurements measurements) {

@@ -48,24 +48,26 @@ class ReportBuilderTest {
     void figuresOfAbsentCountersAreLeftOut() {
         assertThat(Json.MAPPER.valueToTree(trial.buildReport()).fieldNames())
                 .toIterable()
-                .doesNotContain("one_exchange_fraction", "store_rows_per_candidate");
+                .doesNotContain("resident_reply_fraction", "store_rows_per_candidate");
     }
 
     @Test
-    void exchangesStoreReadsAndTheWorstSecondComeFromTheRoots() {
+    void residentRepliesStoreReadsAndTheWorstSecondComeFromTheRoots() {
         trial.counters.put("trimfan_root_replies_total", 400.0);
-        trial.counters.put("trimfan_root_repaired_replies_total", 100.0);
+        trial.counters.put("trimfan_root_resident_replies_total", 300.0);
+        trial.counters.put("trimfan_root_rejections_total{reason=\"ROWS_UNAVAILABLE\"}", 7.0);
+        trial.counters.put("trimfan_root_value_restarts_total", 2.0);
         trial.counters.put("trimfan_root_fetch_rows_total", 10_000 * 60.0);
         trial.counters.put("trimfan_publisher_fetch_rows_total", 10_000 * 30.0);
         trial.sentBytesBySecond.putAll(Map.of(0, 9000.0, 1, 5000.0, 2, 70.0));
         trial.responseCountBySecond.putAll(Map.of(0, 90.0, 1, 10.0, 2, 0.0));
         Report report = trial.buildReport();
-        assertThat(report.oneExchangeFraction()).isEqualTo(0.75);
+        assertThat(report.residentReplyFraction()).isEqualTo(0.75);
         assertThat(report.storeRowsPerCandidate()).isEqualTo(0.1);
         assertThat(report.bytes().worstSecondSentPerRequest()).isEqualTo(500);
         assertThat(ReportSummary.formatReport(report))
                 .contains(
-                        "75.00% of the leaves' replies",
+                        "75.00% of the leaves' replies; 7 rejected as ROWS_UNAVAILABLE, 2 requests restarted",
                         "0.1000 rows read per candidate", "0.5 kB in the worst second");
     }
 

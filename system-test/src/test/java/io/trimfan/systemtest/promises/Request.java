@@ -22,11 +22,15 @@ record Request(
         Map<String, Long> inlineSeeds) {
     static final int USER_COUNT = 200;
     static final int CANDIDATE_COUNT = 3000;
+
+    /** The IDs after the candidates', which are requested but never written. */
+    private static final int UNKNOWN_CANDIDATE_COUNT = 60;
+
     static final Map<String, String> MODEL_BY_PARTITION = Map.of("p0", "click", "p1", "click", "p2", "share");
 
     static Request generateRequest(RandomGenerator random) {
         int candidateCount = drawCandidateCount(random);
-        List<Long> candidateIds = Stream.generate(() -> drawId(CANDIDATE_COUNT, random))
+        List<Long> candidateIds = Stream.generate(() -> drawId(CANDIDATE_COUNT + UNKNOWN_CANDIDATE_COUNT, random))
                 .limit(candidateCount)
                 .toList();
         Map<String, Long> inlineSeeds = new HashMap<>(Map.of("hour", random.nextLong()));

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 /** The sequence of rollouts and faults. */
 final class Scenario {
     private static final List<String> STORE_NODES = List.of("store-1", "store-2", "store-3");
+    private static final List<String> PUBLISHERS = List.of("publisher-1", "publisher-2");
     private static final List<String> REGISTRY_MEMBERS = List.of("registry-1", "registry-2", "registry-3");
 
     /** Longer than a registry session, and than the silence after which a root closes a connection. */
@@ -58,6 +59,8 @@ final class Scenario {
         measureBytes("bytes after rollback, reuse off", Cluster.PLAIN_ROOT);
         runPhase("replica faults in a rollout", this::failReplicas);
         runPhase("partition faults", this::failPartitions);
+        runPhase("publisher faults", this::failPublishers);
+        measureBytes("bytes after publisher faults", Cluster.REUSE_ROOT);
         runPhase("store faults", this::failStore);
         runPhase("registry faults", this::failRegistry);
         runPhase("root faults in a rollback", this::failRoots);
@@ -72,14 +75,15 @@ final class Scenario {
     }
 
     private void setUpCluster() {
-        // Both caches are smaller than the data, so rows are evicted and fetched throughout.
+        // The roots' caches are smaller than the data, so rows are evicted and fetched throughout.
         List<String> startOptions = new ArrayList<>(List.of(
                 "--partitions=3",
                 "--replicas=2",
                 "--roots=2",
                 "--feature-store=replicated",
                 "--cache-megabytes=3",
-                "--leaf-option=row-cache-megabytes=1"));
+                "--publishers=2",
+                "--leaf-option=row-reuse=on"));
         startOptions.addAll(options.clusterOptions());
         cluster.startNodes(startOptions);
         applyCatalog(feature -> !feature.group().equals(Feature.ADDED_GROUP));
@@ -133,6 +137,24 @@ final class Scenario {
         operator.startCanary("share", "s3", 50);
         recordOutage(List.of("p1"), () -> pauseNodes(List.of("p1-0", "p1-1"), SHORT_PAUSE, () -> {}));
         recordOutage(List.of("p2"), () -> killNodes(List.of("p2-0", "p2-1"), () -> {}));
+    }
+
+    private void failPublishers() {
+        double initialLoadedBytes = sumLeafMetric("trimfan_leaf_loaded_bytes_total");
+        // Whichever is active, taking them in turn pauses and kills an active one.
+        for (String id : PUBLISHERS) {
+            pauseNodes(List.of(id), SHORT_PAUSE, () -> {});
+            sleepFor(History.RECOVERY_TIME);
+        }
+        PUBLISHERS.forEach(id -> killNodes(List.of(id), () -> {}));
+        sleepFor(History.RECOVERY_TIME);
+        double loadedBytes = sumLeafMetric("trimfan_leaf_loaded_bytes_total") - initialLoadedBytes;
+        if (loadedBytes > 0) {
+            violations.add(new Violation(
+                    Promise.BYTE_BOUND,
+                    "leaves loaded %.0f bytes again while one publisher was running".formatted(loadedBytes)));
+        }
+        killNodes(PUBLISHERS, () -> sleepFor(SHORT_PAUSE));
     }
 
     private void failStore() {
