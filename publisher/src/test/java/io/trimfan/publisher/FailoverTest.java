@@ -92,6 +92,17 @@ final class FailoverTest {
     }
 
     @Test
+    void takeoverWithdrawsNoRow() {
+        cluster.getActivePublisher().node().crash();
+        LongStream.range(0, ENTITY_COUNT).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
+        for (int step = 0; step < 60; step++) {
+            network.runForMillis(50);
+            assertThat(cluster.publishers).allMatch(publisher -> publisher.countStaleRows() == 0);
+        }
+        cluster.checkConvergence(0);
+    }
+
+    @Test
     void standbyThatIsCutOffFromEverythingDoesNotTakeOver() {
         Publisher active = cluster.getActivePublisher();
         Node standby = cluster.publishers[(active.index() + 1) % 3].node();

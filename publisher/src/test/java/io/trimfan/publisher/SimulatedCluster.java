@@ -32,6 +32,13 @@ final class SimulatedCluster {
             return !node.crashed && engine.getStatus().active();
         }
 
+        double countStaleRows() {
+            return meters.get("trimfan.publisher.rows")
+                    .tag("state", "stale")
+                    .gauge()
+                    .value();
+        }
+
         double readMeter(String name) {
             return meters.get("trimfan.publisher." + name)
                     .meter()

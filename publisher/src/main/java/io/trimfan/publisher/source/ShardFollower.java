@@ -42,6 +42,7 @@ final class ShardFollower {
     private static final int MAX_FETCHED_ID_COUNT = 16_384;
 
     private static final int MAX_BACKGROUND_FETCH_COUNT = 4;
+    private static final int FIRST_FETCH_SIZE = 16;
     private static final int TARGET_FETCH_BYTES = 2 << 20;
     private static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -68,7 +69,7 @@ final class ShardFollower {
     private final Set<Fetch> lateFetches = new LinkedHashSet<>();
     private final List<Long> extraChangedIds = new ArrayList<>();
     private int nextPendingOrdinal;
-    private int fetchSize = 16;
+    private int fetchSize;
     private boolean isFailing;
     private boolean isThrottled;
     private boolean stopped;
@@ -87,6 +88,8 @@ final class ShardFollower {
         this.editor = editor;
         log = context.feed().getLogs().get(shard);
         this.fetchListener = fetchListener;
+        int rowCount = table.getRowCount(RowState.CURRENT);
+        fetchSize = rowCount == 0 ? FIRST_FETCH_SIZE : computeFetchSize(rowCount, table.getByteCount());
     }
 
     /** Continues from another publisher's proof. */
@@ -263,9 +266,12 @@ final class ShardFollower {
             isThrottled = true;
         } else {
             context.fetchedRows().increment(reads.size());
-            fetchSize = Math.clamp(
-                    (long) TARGET_FETCH_BYTES * fetch.ids.length / byteCount, 1, CandidateStore.MAX_FETCH_SIZE);
+            fetchSize = computeFetchSize(fetch.ids.length, byteCount);
         }
+    }
+
+    private static int computeFetchSize(long rowCount, long byteCount) {
+        return Math.clamp(TARGET_FETCH_BYTES * rowCount / byteCount, 1, CandidateStore.MAX_FETCH_SIZE);
     }
 
     /** Returns false if the table does not have the result. */
