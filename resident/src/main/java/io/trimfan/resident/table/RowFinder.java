@@ -7,7 +7,7 @@ import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.trimfan.core.NativeMemory;
-import io.trimfan.core.column.WordLayout;
+import io.trimfan.core.Prefetch;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.resident.ResidentFormat;
@@ -18,9 +18,13 @@ import java.util.List;
 /** Finds a frame's rows in one table, or among its inline rows. Not thread-safe. */
 final class RowFinder {
 
+    /** About a third of an L2 cache. Above it, loading whole rows twice costs more than it saves. */
+    private static final int MAX_PREFETCHED_SIZE = 320 << 10;
+
     private final RowTable table;
     private final List<Feature> features;
     private final int headerOffset;
+    private final int minSlotSize;
     private final RowConverter converter;
     private final RowBuffer inlineBuffer = new RowBuffer();
     private MemorySegment inlineRows = MemorySegment.NULL;
@@ -44,6 +48,7 @@ final class RowFinder {
         this.table = table;
         this.features = features;
         headerOffset = table.getLayout().getHeaderOffset();
+        minSlotSize = table.getLayout().getMinSlotSize();
         converter = new RowConverter(inlineLayouts, table.getLayout());
         tagMatches = table.getTags().matchTags(features);
     }
@@ -68,15 +73,9 @@ final class RowFinder {
         if (!locateRows(directory, frame.getOrdinals(), rowCount)) {
             return false;
         }
-        tailRequiredBytes = 0;
-        overflowCount = 0;
-        // Each header is read while it is in the L1 cache, and its page in the TLB.
-        for (int row = 0; row < rowCount; row += WordLayout.ROW_COUNT) {
-            int endRow = Math.min(rowCount, row + WordLayout.ROW_COUNT);
-            RowPrefetcher.loadHeaders(rows, row, endRow, headerOffset);
-            if (!readHeaders(row, endRow, keys) && !(updateTags() && readHeaders(row, endRow, keys))) {
-                return false;
-            }
+        prefetchRows(rowCount);
+        if (!readHeaders(rowCount, keys) && !(updateTags() && readHeaders(rowCount, keys))) {
+            return false;
         }
         RowPrefetcher.loadOverflowAreas(overflowHeaders, overflowCount);
         return true;
@@ -115,6 +114,16 @@ final class RowFinder {
         return true;
     }
 
+    /** Loads the rows' headers, or the whole rows if they stay in the CPU cache until they are read. */
+    private void prefetchRows(int rowCount) {
+        if ((long) rowCount * slotSize <= MAX_PREFETCHED_SIZE) {
+            RowPrefetcher.loadRows(rows, rowCount, 0, slotSize);
+        } else {
+            int offset = headerOffset & -Prefetch.CACHE_LINE_SIZE;
+            RowPrefetcher.loadRows(rows, rowCount, offset, minSlotSize - offset);
+        }
+    }
+
     /** Returns whether the table has new tags. */
     private boolean updateTags() {
         if (table.getTags().getCount() == tagMatches.length) {
@@ -124,7 +133,7 @@ final class RowFinder {
         return true;
     }
 
-    private boolean readHeaders(int firstRow, int endRow, RowKeys keys) {
+    private boolean readHeaders(int rowCount, RowKeys keys) {
         // A fence would make C2 load fields again for each row.
         long[] rowAddresses = rows;
         long[] tailAddresses = tails;
@@ -134,8 +143,8 @@ final class RowFinder {
         boolean[] matches = tagMatches;
         long totalBytes = 0;
         long[] overflows = overflowHeaders;
-        int overflowEnd = overflowCount;
-        for (int row = firstRow; row < endRow; row++) {
+        int overflowEnd = 0;
+        for (int row = 0; row < rowCount; row++) {
             long header = boundAddress(rowAddresses[row] + offset);
             // In a slot, this load is aligned, and so atomic.
             int tag = ALL.get(INT, header + RowLayout.TAG_OFFSET);
@@ -155,7 +164,7 @@ final class RowFinder {
             overflowEnd -= (int) overflowMask;
         }
         overflowCount = overflowEnd;
-        tailRequiredBytes += totalBytes;
+        tailRequiredBytes = totalBytes;
         return true;
     }
 }

@@ -16,52 +16,42 @@ final class RowPrefetcher {
     /** This many bytes are readable from the start of any row. The hardware prefetcher recognizes the rest of a longer one. */
     static final int MAX_SIZE = 16 * Prefetch.CACHE_LINE_SIZE;
 
-    private static final int GROUP_SIZE = 8 * Prefetch.CACHE_LINE_SIZE;
+    private static final int GROUP_LINE_COUNT = 8;
 
     private RowPrefetcher() {}
 
-    /** Loads the header at {@code offset} of each row, and the address of an overflow area. They may span two lines. */
-    static void loadHeaders(long[] rows, int firstRow, int endRow, int offset) {
-        float sum = 0;
-        for (int row = firstRow; row < endRow; row++) {
-            long header = boundAddress(rows[row] + offset);
-            sum += ALL.get(FLOAT, header) + ALL.get(FLOAT, header + RowLayout.OVERFLOW_SIZE_OFFSET);
-        }
-        Prefetch.consumeSum(Float.floatToRawIntBits(sum));
-    }
-
-    /** Loads the first {@code size} bytes of each row. */
-    static void loadRows(long[] rows, int rowCount, int size) {
-        // A slot of one line has been loaded with its header.
-        int end = size <= Prefetch.CACHE_LINE_SIZE ? 0 : Math.min(size, MAX_SIZE);
-        for (int offset = 0; offset < end; offset += GROUP_SIZE) {
-            loadLineGroups(rows, rowCount, offset, end - offset - Float.BYTES);
+    /** Loads {@code size} bytes from {@code offset} of each row. */
+    static void loadRows(long[] rows, int rowCount, int offset, int size) {
+        int lineCount = Math.ceilDiv(Math.min(size, MAX_SIZE), Prefetch.CACHE_LINE_SIZE);
+        for (int line = 0; line < lineCount; line += GROUP_LINE_COUNT) {
+            loadLineGroups(rows, rowCount, offset + line * Prefetch.CACHE_LINE_SIZE, lineCount - line);
         }
     }
 
     /**
-     * Loads up to 8 lines of each row, each with its own instruction. A loop over the lines takes twice as long. A short row
-     * repeats its last load, which costs less than a branch that a new table would deoptimize.
+     * The fewer instructions a row takes, the more misses overlap. With a constant line count, C2 unrolls the inner loop, which
+     * halves the time.
      */
-    private static void loadLineGroups(long[] rows, int rowCount, int offset, int maxOffset) {
-        long offset1 = clampOffset(1, maxOffset);
-        long offset2 = clampOffset(2, maxOffset);
-        long offset3 = clampOffset(3, maxOffset);
-        long offset4 = clampOffset(4, maxOffset);
-        long offset5 = clampOffset(5, maxOffset);
-        long offset6 = clampOffset(6, maxOffset);
-        long offset7 = clampOffset(7, maxOffset);
+    private static void loadLineGroups(long[] rows, int rowCount, int offset, int maxLineCount) {
+        switch (maxLineCount) {
+            case 1 -> loadLines(rows, rowCount, offset, 1);
+            case 2 -> loadLines(rows, rowCount, offset, 2);
+            case 3 -> loadLines(rows, rowCount, offset, 3);
+            case 4 -> loadLines(rows, rowCount, offset, 4);
+            case 5 -> loadLines(rows, rowCount, offset, 5);
+            case 6 -> loadLines(rows, rowCount, offset, 6);
+            case 7 -> loadLines(rows, rowCount, offset, 7);
+            default -> loadLines(rows, rowCount, offset, GROUP_LINE_COUNT);
+        }
+    }
+
+    private static void loadLines(long[] rows, int rowCount, int offset, int lineCount) {
         float sum = 0;
-        for (int row = 0; row != rowCount; row++) {
+        for (int row = 0; row < rowCount; row++) {
             long address = boundAddress(rows[row] + offset);
-            sum += ALL.get(FLOAT, address)
-                    + ALL.get(FLOAT, address + offset1)
-                    + ALL.get(FLOAT, address + offset2)
-                    + ALL.get(FLOAT, address + offset3)
-                    + ALL.get(FLOAT, address + offset4)
-                    + ALL.get(FLOAT, address + offset5)
-                    + ALL.get(FLOAT, address + offset6)
-                    + ALL.get(FLOAT, address + offset7);
+            for (int line = 0; line < lineCount; line++) {
+                sum += ALL.get(FLOAT, address + (long) line * Prefetch.CACHE_LINE_SIZE);
+            }
         }
         Prefetch.consumeSum(Float.floatToRawIntBits(sum));
     }

@@ -87,7 +87,7 @@ final class TableReader {
 
     private void prefetchBlock(int firstRow, int rowCount) {
         finder.selectBlock(block, firstRow, rowCount);
-        RowPrefetcher.loadRows(block.rows, rowCount, finder.getSlotSize());
+        RowPrefetcher.loadRows(block.rows, rowCount, 0, finder.getSlotSize());
     }
 
     /** A scorer may load a block more than once. */
