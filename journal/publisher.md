@@ -71,7 +71,7 @@ The setup and the main figures are in [the manual](../docs/publisher.md#performa
 - A copy is found by trimming both rows and comparing them, which also covers a write to unread features of a group that the table reads. It doubles the work when every write changes the table. Comparing
   only every 16th row after 128 misses took the CPU at 20,000 updates/s from 17.0 s for one publisher to 10.4 s for two. In the run before that change the cores were saturated: a write took up to 1.15 s, and one table got no complete batch for 2 s.
 - Replicas of a partition could share the encoded blocks of a live pass. That would halve the CPU on one machine, where it is 0.2 cores at 2,000 updates/s, so it was not built.
-- While the table grew under 20,000 updates/s, the longest pause was 173 ms with a young generation of 256 MB, and 63 ms with 64 MB, in one run each. A backfill had 263 ms with the former.
+- While the table grew under 20,000 updates/s, the longest pause was 173 ms with a young generation of 256 MB, and 63 ms with 64 MB, in one run each. The slowest write took 1.05 s and 0.54 s. A backfill had 263 ms with the former.
 - A backfill of 31,000 rows/s, which was the store's limit there, held the superseded rows at their bound of 465,536. The proof aged to 1.3 s at worst.
 - A standby that took over began with fetches of 16 rows, as a first load does, and so withdrew most of the rows that had changed during the failover. It now derives the size from its table.
 - With 300,000 posts and 2,000 updates/s, a write reached the index within 0.35 s with SQLite, and 0.26 s with Valkey, whose proofs aged to 0.9 s.
