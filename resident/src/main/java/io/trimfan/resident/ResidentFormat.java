@@ -1,5 +1,6 @@
 package io.trimfan.resident;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -11,16 +12,19 @@ import java.util.List;
  * <pre>
  * [0,32)  the {@link RowDigest} of the rows
  * [32,36) the size of the plain payload below
+ * [36,40) the number of candidate features that the caller has supplied
  * an int32 per row: its ordinal, or {@link #INLINE}
- * the plain payload of the signature's user, context and pair features
- * each inline row, in order: its packed groups in the layouts of {@link #createLayouts}, without sizes
+ * the plain payload of the signature's user, context, pair and supplied features
+ * each inline row, in order: the packed groups of the other features, in the layouts of {@link #createLayouts}, without sizes
+ * an int32 per supplied feature: its index in the signature, in ascending order
  * </pre>
  *
  * An ordinal only locates a row. The digest proves that the leaf has found the right ones.
  */
 public final class ResidentFormat {
     public static final int COLUMN_SIZE_OFFSET = RowDigest.SIZE;
-    public static final int HEADER_SIZE = COLUMN_SIZE_OFFSET + Integer.BYTES;
+    public static final int SUPPLIED_COUNT_OFFSET = COLUMN_SIZE_OFFSET + Integer.BYTES;
+    public static final int HEADER_SIZE = SUPPLIED_COUNT_OFFSET + Integer.BYTES;
 
     /** The ordinal of a row whose values are in the payload. */
     public static final int INLINE = -1;
@@ -34,6 +38,13 @@ public final class ResidentFormat {
     public static Signature selectCandidateFeatures(Signature signature) {
         return Signature.of(signature.getFeatures().stream()
                 .filter(feature -> feature.scope() == Scope.CANDIDATE)
+                .toList());
+    }
+
+    /** Returns the candidate features of {@code signature} but those at {@code suppliedIndexes}. */
+    public static Signature selectStoredFeatures(Signature signature, ImmutableIntArray suppliedIndexes) {
+        return Signature.of(selectCandidateFeatures(signature).getFeatures().stream()
+                .filter(feature -> !suppliedIndexes.contains(signature.indexOf(feature.name())))
                 .toList());
     }
 

@@ -73,21 +73,31 @@ public final class Projection {
         getPayload().writeTo(target);
     }
 
-    /** Returns the payload of the same rows without the features of scope candidate, which needs no transposition. */
-    public PayloadColumns getNonCandidatePayload() {
+    /** Returns the payload of the same rows without the stored candidate features, which needs no transposition. */
+    public PayloadColumns getRequestPayload() {
         List<FeatureRun> otherRuns = new ArrayList<>(runs);
-        otherRuns.removeIf(run -> run.getScope() == Scope.CANDIDATE);
-        return loadColumns(otherRuns, plan.nonCandidatePresenceCount());
+        otherRuns.removeIf(Projection::isStoredCandidateRun);
+        return loadColumns(
+                otherRuns,
+                getSnapshot().inline().hasScope(Scope.CANDIDATE)
+                        ? PresenceCount.of(otherRuns.stream()
+                                .flatMap(run -> run.getFeatures().stream())
+                                .toList())
+                        : plan.nonCandidatePresenceCount());
     }
 
-    /** Whether the payload has candidate features, none of which the caller has replaced with an inline value. */
+    /** Whether the payload has rows, and a candidate feature that the caller has not replaced with an inline value. */
     public boolean readsStoredCandidates() {
         for (FeatureRun run : runs) {
-            if (run.getScope() == Scope.CANDIDATE && run.getInlineColumn() != null) {
-                return false;
+            if (isStoredCandidateRun(run)) {
+                return getRowCount() > 0;
             }
         }
-        return getRowCount() > 0 && getSignature().readsScope(Scope.CANDIDATE);
+        return false;
+    }
+
+    private static boolean isStoredCandidateRun(FeatureRun run) {
+        return run.getScope() == Scope.CANDIDATE && run.getInlineColumn() == null;
     }
 
     /** Whether {@code other} has the same candidates of the same snapshot. */

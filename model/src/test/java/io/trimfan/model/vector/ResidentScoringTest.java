@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.RandomValues;
@@ -76,6 +77,14 @@ class ResidentScoringTest implements FeatureProviders {
                     rows.stream()
                             .map(row -> random.nextInt(10) == 0 ? row.withOrdinal(ResidentFormat.INLINE) : row)
                             .toList());
+            // The first candidate feature stays stored, and the caller supplies about half of the others.
+            SplittableRandom supplyRandom = new SplittableRandom(~seed);
+            ImmutableIntArray suppliedIndexes =
+                    ImmutableIntArray.copyOf(ResidentFormat.selectCandidateFeatures(signature).getFeatures().stream()
+                            .skip(1)
+                            .filter(_ -> supplyRandom.nextBoolean())
+                            .mapToInt(feature -> signature.indexOf(feature.name())));
+            MemorySegment suppliedPayload = SampleRow.buildPayload(signature, suppliedIndexes, rows);
             RandomModels models = new RandomModels(signature, values, seed);
             if (usesWords) {
                 models.useOnlyFloat32NumericSplits();
@@ -91,9 +100,9 @@ class ResidentScoringTest implements FeatureProviders {
                     expected[row] = ReferenceScorer.scoreRow(model, values.get(row));
                 }
                 Function<TiledBatch, float[]> scorer = createScorer(model);
-                for (int frame = 0; frame < 2; frame++) {
+                for (MemorySegment frame : List.of(payload, payload, suppliedPayload, payload)) {
                     ResidentDecoder.Scored scored =
-                            decoder.decodePayload(signature, List.of(first, second), payload, rows.size(), scorer);
+                            decoder.decodePayload(signature, List.of(first, second), frame, rows.size(), scorer);
                     assertArrayEquals(expected, requireNonNull(scored).scores());
                 }
             }

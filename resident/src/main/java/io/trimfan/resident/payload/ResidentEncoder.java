@@ -3,10 +3,14 @@ package io.trimfan.resident.payload;
 import static io.trimfan.core.NativeMemory.INT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.Column;
 import io.trimfan.core.column.PayloadColumns;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowDigest;
@@ -32,16 +36,41 @@ public final class ResidentEncoder {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record RowNames(Projection projection, int[] ordinals, int[] inlineCandidates, RowDigest digest) {}
 
-    private final LruCache<Signature, RowTrimmer> trimmers = new LruCache<>(MAX_SIGNATURE_COUNT, RowTrimmer::new);
+    /** {@code suppliedIndexes} are those of the candidate features for which the caller has sent values. */
+    private record StoredFeatures(Signature signature, ImmutableIntArray suppliedIndexes) {
+        static StoredFeatures of(Signature signature, InlineFeatures inline) {
+            return new StoredFeatures(
+                    signature,
+                    !inline.hasScope(Scope.CANDIDATE)
+                            ? ImmutableIntArray.of()
+                            : ImmutableIntArray.copyOf(inline.getColumns().stream()
+                                    .map(Column::getFeature)
+                                    .filter(feature -> feature.scope() == Scope.CANDIDATE
+                                            && feature.equals(signature.findFeature(feature.name())))
+                                    .mapToInt(feature -> signature.indexOf(feature.name()))
+                                    .sorted()));
+        }
+    }
+
+    private final LruCache<StoredFeatures, RowTrimmer> trimmers = new LruCache<>(
+            MAX_SIGNATURE_COUNT,
+            stored -> new RowTrimmer(ResidentFormat.selectStoredFeatures(stored.signature, stored.suppliedIndexes)));
     private final RowTrimmer.Output inlineRows = new RowTrimmer.Output();
     private @Nullable RowNames latestNames;
 
+    /** Whether {@code signature} has a candidate feature that is not among {@code inline}. */
+    public boolean readsStoredFeatures(Signature signature, InlineFeatures inline) {
+        return trimmers.getValue(StoredFeatures.of(signature, inline)).getMinRowBitCount() > 0;
+    }
+
     /** Whether the ordinals of {@code rowCount} rows, and the padding of the inline ones, are smaller than the values that they save. */
-    public boolean savesBytes(Signature signature, int rowCount, int residentCount) {
-        RowTrimmer trimmer = trimmers.getValue(signature);
-        long overheadBitCount =
-                (long) Integer.SIZE * rowCount + (long) trimmer.getPaddingBitCount() * (rowCount - residentCount);
-        return residentCount > 0 && overheadBitCount <= trimmer.getMinRowBitCount() * residentCount;
+    public boolean savesBytes(Signature signature, InlineFeatures inline, int rowCount, int residentCount) {
+        StoredFeatures stored = StoredFeatures.of(signature, inline);
+        RowTrimmer trimmer = trimmers.getValue(stored);
+        // The byte bound has room for the rest of the header.
+        long overheadBitCount = Integer.SIZE * (1L + stored.suppliedIndexes.length() + rowCount)
+                + (long) trimmer.getPaddingBitCount() * (rowCount - residentCount);
+        return overheadBitCount <= trimmer.getMinRowBitCount() * residentCount;
     }
 
     /** Returns how many rows of {@code projection} are among {@code resident}, which must belong to its snapshot. */
@@ -49,30 +78,35 @@ public final class ResidentEncoder {
         return projection.getRowCount() - nameRows(projection, resident).inlineCandidates.length;
     }
 
-    /** The caller must not have replaced a candidate feature of {@code projection}. */
     public PreparedPayload preparePayload(Projection projection, ResidentRows resident) {
         RowNames names = nameRows(projection, resident);
-        RowTrimmer trimmer = trimmers.getValue(projection.getSignature());
+        StoredFeatures stored = StoredFeatures.of(
+                projection.getSignature(), projection.getSnapshot().inline());
+        RowTrimmer trimmer = trimmers.getValue(stored);
+        int[] suppliedIndexes = stored.suppliedIndexes.toArray();
         inlineRows.size = 0;
         for (int candidate : names.inlineCandidates) {
             trimmer.trimRow(projection.getSnapshot(), candidate, inlineRows);
         }
-        PayloadColumns columns = projection.getNonCandidatePayload();
+        PayloadColumns columns = projection.getRequestPayload();
         long columnOffset = ResidentFormat.HEADER_SIZE + (long) Integer.BYTES * names.ordinals.length;
         long inlineOffset = columnOffset + columns.getSize();
         int inlineCount = names.inlineCandidates.length;
         long bitCount = trimmer.getMinRowBitCount() * (names.ordinals.length - inlineCount)
                 - (long) trimmer.getPaddingBitCount() * inlineCount;
         return new PreparedPayload(
-                inlineOffset + inlineRows.size,
+                inlineOffset + inlineRows.size + (long) Integer.BYTES * suppliedIndexes.length,
                 (long) columns.getSize() + inlineRows.size + Math.floorDiv(bitCount, Byte.SIZE),
                 target -> {
                     names.digest.writeTo(target, 0);
                     target.set(INT, ResidentFormat.COLUMN_SIZE_OFFSET, columns.getSize());
+                    target.set(INT, ResidentFormat.SUPPLIED_COUNT_OFFSET, suppliedIndexes.length);
                     MemorySegment.copy(
                             names.ordinals, 0, target, INT, ResidentFormat.HEADER_SIZE, names.ordinals.length);
                     columns.writeTo(target.asSlice(columnOffset));
                     MemorySegment.copy(inlineRows.bytes, 0, target, JAVA_BYTE, inlineOffset, inlineRows.size);
+                    MemorySegment.copy(
+                            suppliedIndexes, 0, target, INT, inlineOffset + inlineRows.size, suppliedIndexes.length);
                 });
     }
 

@@ -10,8 +10,6 @@ import io.trimfan.core.column.PresenceCount;
 import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.Feature;
-import io.trimfan.core.feature.Scope;
-import io.trimfan.resident.ResidentFormat;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +41,7 @@ final class ResidentBatch implements WordBatch {
 
     private final WordLayout wordLayout;
 
-    /** The indexes of the pair features that have word columns. */
+    /** The indexes of the pair and supplied features that have word columns. */
     private final int[] pairFeatures;
 
     /** The offset of a block of word columns in the scratch memory, after a tile of as many rows. */
@@ -54,14 +52,16 @@ final class ResidentBatch implements WordBatch {
     private int rowCapacity;
     private long tileSize;
 
-    ResidentBatch(Signature signature, List<RowTable> tables, TileScratch scratch) {
+    /** {@code stored} has the features that come from the tables. The payload has columns of the others. */
+    ResidentBatch(Signature signature, Signature stored, List<RowTable> tables, TileScratch scratch) {
         this.scratch = scratch;
         tile = new ColumnTile(signature);
-        Signature sharedSignature = Signature.of(signature.getFeaturesExcept(Scope.CANDIDATE));
+        Signature sharedSignature = Signature.of(signature.getFeatures().stream()
+                .filter(feature -> stored.indexOf(feature.name()) < 0)
+                .toList());
         sharedColumns = new ColumnBatch(sharedSignature, sharedSignature, tile);
-        List<Feature> candidateFeatures =
-                ResidentFormat.selectCandidateFeatures(signature).getFeatures();
-        readers = createReaders(candidateFeatures, tables);
+        List<Feature> candidateFeatures = stored.getFeatures();
+        readers = createReaders(stored, tables);
         parts = Arrays.stream(readers)
                 .flatMap(reader -> Arrays.stream(reader.getParts()))
                 .toArray(RowPart[]::new);
@@ -224,20 +224,20 @@ final class ResidentBatch implements WordBatch {
     }
 
     /** Features that no table has get an empty one, so that only frames of inline rows match. */
-    private TableReader[] createReaders(List<Feature> candidateFeatures, List<RowTable> tables) {
+    private TableReader[] createReaders(Signature stored, List<RowTable> tables) {
         List<TableReader> created = new ArrayList<>();
-        List<Feature> remaining = new ArrayList<>(candidateFeatures);
+        List<Feature> remaining = new ArrayList<>(stored.getFeatures());
         for (RowTable table : tables) {
             Predicate<Feature> isInTable =
                     feature -> feature.equals(table.getFeatures().findFeature(feature.name()));
             List<Feature> supplied = remaining.stream().filter(isInTable).toList();
             if (remaining.removeIf(isInTable)) {
-                created.add(new TableReader(table, supplied, tile, scratch.transposer));
+                created.add(new TableReader(table, supplied, stored, tile, scratch.transposer));
             }
         }
         if (!remaining.isEmpty()) {
             RowTable empty = new RowTable(Signature.of(remaining), new TableMemory(0));
-            created.add(new TableReader(empty, remaining, tile, scratch.transposer));
+            created.add(new TableReader(empty, remaining, stored, tile, scratch.transposer));
         }
         return created.toArray(TableReader[]::new);
     }

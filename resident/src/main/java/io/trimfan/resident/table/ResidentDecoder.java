@@ -2,9 +2,11 @@ package io.trimfan.resident.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.TiledBatch;
+import io.trimfan.resident.ResidentFormat;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.List;
@@ -23,7 +25,7 @@ public final class ResidentDecoder {
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     public record Scored(float[] scores, int residentRowCount, long requiredBytes) {}
 
-    private record Plan(Signature signature, List<RowTable> tables) {}
+    private record Plan(Signature signature, ImmutableIntArray suppliedIndexes, List<RowTable> tables) {}
 
     private final TableMemory memory;
     private final AtomicLong frameCounter;
@@ -50,9 +52,14 @@ public final class ResidentDecoder {
             MemorySegment payload,
             int rowCount,
             Function<TiledBatch, float[]> scorer) {
-        ResidentBatch batch = batches.getValue(new Plan(signature, List.copyOf(tables)));
+        ImmutableIntArray suppliedIndexes = ResidentFrame.readSuppliedIndexes(payload, signature);
+        ResidentBatch batch = batches.getValue(new Plan(signature, suppliedIndexes, List.copyOf(tables)));
         try {
-            batch.wrap(frame, frame.parsePayload(payload, rowCount));
+            batch.wrap(
+                    frame,
+                    frame.parsePayload(
+                            payload.asSlice(0, payload.byteSize() - (long) Integer.BYTES * suppliedIndexes.length()),
+                            rowCount));
             return scoreRows(batch, payload, scorer);
         } finally {
             if (frame.getInlineSize() + batch.getRetainedSize() > MAX_RETAINED_SIZE) {
@@ -82,6 +89,10 @@ public final class ResidentDecoder {
         checkArgument(
                 plan.tables.stream().allMatch(table -> table.getMemory().equals(memory)),
                 "a table has another TableMemory than this decoder");
-        return new ResidentBatch(plan.signature, plan.tables, scratch);
+        return new ResidentBatch(
+                plan.signature,
+                ResidentFormat.selectStoredFeatures(plan.signature, plan.suppliedIndexes),
+                plan.tables,
+                scratch);
     }
 }

@@ -4,10 +4,15 @@ import static io.trimfan.core.NativeMemory.INT;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.Bytes;
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowDigest;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 /** The parts of one resident payload. Reusable; not thread-safe. */
 final class ResidentFrame {
@@ -22,6 +27,31 @@ final class ResidentFrame {
     final RowKeys keys = new RowKeys();
 
     final RowKeys otherKeys = new RowKeys();
+
+    /** Returns the validated indexes at the end of {@code payload}, of the candidate features that its columns supply. */
+    static ImmutableIntArray readSuppliedIndexes(MemorySegment payload, Signature signature) {
+        long size = payload.byteSize();
+        int count = size < ResidentFormat.HEADER_SIZE ? 0 : payload.get(INT, ResidentFormat.SUPPLIED_COUNT_OFFSET);
+        if (count == 0) {
+            return ImmutableIntArray.of();
+        }
+        if (count < 0 || count > (size - ResidentFormat.HEADER_SIZE) / Integer.BYTES) {
+            throw invalidArgument("resident payload of %d bytes cannot have %d supplied features", size, count);
+        }
+        int[] indexes = payload.asSlice(size - (long) count * Integer.BYTES).toArray(INT);
+        List<Feature> features = signature.getFeatures();
+        for (int position = 0, previous = -1; position < count; previous = indexes[position++]) {
+            int index = indexes[position];
+            if (index <= previous
+                    || index >= features.size()
+                    || features.get(index).scope() != Scope.CANDIDATE) {
+                throw invalidArgument(
+                        "resident payload supplies feature index %d, expected one of a candidate feature above %d",
+                        index, previous);
+            }
+        }
+        return ImmutableIntArray.copyOf(indexes);
+    }
 
     /** Returns a view of the payload's user, context and pair columns. Neither they nor the inline rows are validated yet. */
     MemorySegment parsePayload(MemorySegment payload, int newRowCount) {

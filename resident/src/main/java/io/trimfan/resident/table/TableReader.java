@@ -1,5 +1,6 @@
 package io.trimfan.resident.table;
 
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.resident.ResidentFormat;
@@ -18,8 +19,13 @@ final class TableReader {
     private int measuredRowCount;
     private long unreadBytes;
 
-    TableReader(RowTable table, List<Feature> features, ColumnTile tile, ElementTransposer transposer) {
-        finder = new RowFinder(table, features, ResidentFormat.createLayouts(tile.getSignature()));
+    TableReader(
+            RowTable table,
+            List<Feature> features,
+            Signature inlineFeatures,
+            ColumnTile tile,
+            ElementTransposer transposer) {
+        finder = new RowFinder(table, features, ResidentFormat.createLayouts(inlineFeatures));
         RowLayout layout = table.getLayout();
         Set<Feature> readFeatures = Set.copyOf(features);
         List<RowPart> partList = new ArrayList<>();

@@ -3,9 +3,9 @@ package io.trimfan.resident.warmup;
 import static io.trimfan.core.NativeMemory.INT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.PayloadBuilder;
-import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.value.FeatureValue;
@@ -43,13 +43,26 @@ public record SampleRow(int ordinal, long id, long revision, Map<String, Feature
 
     /** Returns a resident payload in garbage-collected native memory. User and context values are those of the first row. */
     public static MemorySegment buildPayload(Signature signature, List<SampleRow> rows) {
+        return buildPayload(signature, ImmutableIntArray.of(), rows);
+    }
+
+    /** The payload has columns of the candidate features at {@code suppliedIndexes}. */
+    public static MemorySegment buildPayload(
+            Signature signature, ImmutableIntArray suppliedIndexes, List<SampleRow> rows) {
+        Signature stored = ResidentFormat.selectStoredFeatures(signature, suppliedIndexes);
         byte[] columns = PayloadBuilder.buildPayload(
-                Signature.of(signature.getFeaturesExcept(Scope.CANDIDATE)),
+                Signature.of(signature.getFeatures().stream()
+                        .filter(feature -> stored.indexOf(feature.name()) < 0)
+                        .toList()),
                 rows.stream().map(SampleRow::values).toList());
         byte[] inlineRows =
-                packRows(signature, rows.stream().filter(SampleRow::isInline).toList());
+                packRows(stored, rows.stream().filter(SampleRow::isInline).toList());
         long columnOffset = ResidentFormat.HEADER_SIZE + (long) rows.size() * Integer.BYTES;
-        MemorySegment payload = Arena.ofAuto().allocate(columnOffset + columns.length + inlineRows.length);
+        long suppliedOffset = columnOffset + columns.length + inlineRows.length;
+        MemorySegment payload =
+                Arena.ofAuto().allocate(suppliedOffset + (long) Integer.BYTES * suppliedIndexes.length());
+        payload.set(INT, ResidentFormat.SUPPLIED_COUNT_OFFSET, suppliedIndexes.length());
+        MemorySegment.copy(suppliedIndexes.toArray(), 0, payload, INT, suppliedOffset, suppliedIndexes.length());
         RowDigest digest = new RowDigest();
         digest.computeDigest(
                 rows.stream().mapToLong(row -> row.isInline() ? 0 : row.id).toArray(),

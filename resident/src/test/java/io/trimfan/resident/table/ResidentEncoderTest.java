@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.PayloadBuilder;
+import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
@@ -26,6 +27,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.statistics.Statistics;
 
 class ResidentEncoderTest implements FeatureProviders {
     @Property(seed = "1", tries = 200)
@@ -66,10 +68,14 @@ class ResidentEncoderTest implements FeatureProviders {
                     });
 
             assertThat(scored).isNotNull();
+            assertThat(scored.requiredBytes()).isEqualTo(expected.length);
+            Statistics.collect(full.inline().hasScope(Scope.CANDIDATE));
+            Statistics.coverage(checker -> checker.check(true).count(count -> count > 20));
             assertThat(scored.residentRowCount()).isEqualTo(encoder.countResidentRows(projection, resident));
             assertThat(prepared.minRequiredBytes()).isLessThanOrEqualTo(expected.length);
-            if (encoder.savesBytes(signature, projection.getRowCount(), scored.residentRowCount())) {
-                assertThat(prepared.size()).isLessThanOrEqualTo(expected.length + ResidentFormat.HEADER_SIZE + 1);
+            if (encoder.savesBytes(signature, snapshot.inline(), projection.getRowCount(), scored.residentRowCount())) {
+                assertThat(prepared.size())
+                        .isLessThanOrEqualTo(expected.length + ResidentFormat.HEADER_SIZE - Integer.BYTES + 1);
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.trimfan.root.engine;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
 import io.trimfan.resident.index.ResidentRows;
@@ -54,14 +53,19 @@ final class PayloadFactory {
         ResidentEncoder encoder = worker.residentEncoder();
         return projection.readsStoredCandidates()
                 && encoder.savesBytes(
-                        signature, projection.getRowCount(), encoder.countResidentRows(projection, resident));
+                        signature,
+                        snapshot.inline(),
+                        projection.getRowCount(),
+                        encoder.countResidentRows(projection, resident));
     }
 
     /** Whether a frame that is not resident would read a row of which the snapshot has no values. */
     boolean lacksValues(Signature signature, FrameForm form) {
-        return resident.getResidentCount() > 0
-                && (form == FrameForm.UNTRIMMED || (form == FrameForm.PLAIN && signature.readsScope(Scope.CANDIDATE)))
-                && hasRows(signature)
+        if (resident.getResidentCount() == 0 || form == FrameForm.RESIDENT) {
+            return false;
+        }
+        Projection projection = worker.projector().project(snapshot, signature);
+        return (form == FrameForm.UNTRIMMED ? projection.getRowCount() > 0 : projection.readsStoredCandidates())
                 && !snapshot.candidates().findRowsWithoutValues().isEmpty();
     }
 

@@ -8,6 +8,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.index.ResidentRows;
+import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
@@ -34,6 +35,13 @@ final class ScoringRequest implements FanOut.Listener {
     private static final int MAX_RESTART_COUNT = 3;
     private static final int SAMPLE_ROW_COUNT = 8;
     private static final int SAMPLE_TIMEOUT_DIVISOR = 8;
+
+    /** How many of a request's frames are resident. Any other needs the values of every row. */
+    private enum Residency {
+        NONE,
+        SOME,
+        ALL
+    }
 
     private final EngineContext context;
     private final List<Worker> workers;
@@ -124,13 +132,14 @@ final class ScoringRequest implements FanOut.Listener {
                         }));
     }
 
-    /** Whether the values of resident rows must be fetched too, for the caller or for a plain frame. */
-    private boolean needsValues(ResidentRows resident, long nowNanos) {
+    /** Predicts which of the partitions that read stored candidate features get resident frames. */
+    private Residency predictResidency(ResidentRows resident, long nowNanos) {
         if (resident.getResidentCount() == 0) {
-            return true;
+            return Residency.NONE;
         }
-        boolean needsValues =
-                hasRestartedForValues || query.keepsValues() || query.features().hasScope(Scope.CANDIDATE);
+        ResidentEncoder encoder = getWorker().residentEncoder();
+        boolean hasResidentFrame = false;
+        boolean hasPlainFrame = false;
         for (PartitionTarget target : targets) {
             ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
             // The fan-out selects with the same seed, so it differs only if a leaf's load or health changes during the
@@ -142,21 +151,21 @@ final class ScoringRequest implements FanOut.Listener {
                     /* prefersResident= */ true,
                     replicaSeed,
                     nowNanos);
-            Signature signature =
-                    connection == null ? null : target.selectVersion(connection).signature();
-            if (connection == null || signature == null || !signature.readsScope(Scope.CANDIDATE)) {
+            if (connection == null) {
                 continue;
             }
-            if (getWorker()
-                    .residentEncoder()
-                    .savesBytes(signature, query.candidateIds().length, resident.getResidentCount())) {
+            Signature signature = target.selectVersion(connection).signature();
+            if (encoder.savesBytes(
+                    signature, query.features(), query.candidateIds().length, resident.getResidentCount())) {
                 replicas.recordDemand(resident.getResidentCount());
-                needsValues |= !connection.hasResidentRows(signature, nowNanos);
+                boolean isResident = connection.hasResidentRows(signature, nowNanos);
+                hasResidentFrame |= isResident;
+                hasPlainFrame |= !isResident;
             } else {
-                needsValues = true;
+                hasPlainFrame |= encoder.readsStoredFeatures(signature, query.features());
             }
         }
-        return needsValues;
+        return !hasPlainFrame ? Residency.ALL : hasResidentFrame ? Residency.SOME : Residency.NONE;
     }
 
     private void fetchSnapshot() {
@@ -173,7 +182,10 @@ final class ScoringRequest implements FanOut.Listener {
         }
         ResidentRows indexed =
                 context.index().lookUpRows(query.candidateIds(), context.view().getAnnouncedSignatures(), startNanos);
-        boolean fetchesValues = needsValues(indexed, startNanos);
+        Residency residency = predictResidency(indexed, startNanos);
+        boolean fetchesValues = residency != Residency.ALL || hasRestartedForValues || query.keepsValues();
+        // A row whose fetch fails still serves the resident frames.
+        boolean keepsFailedRows = residency != Residency.NONE && !query.keepsValues();
         context.metrics().recordIndexHits(fetchesValues ? 0 : indexed.getResidentCount());
         RowCache.RequestLookup lookup = context.rowCache()
                 .lookUpRequest(
@@ -207,7 +219,7 @@ final class ScoringRequest implements FanOut.Listener {
                             FetchedRows fetched = candidates.collectRows();
                             FetchedRows candidateRows = !fetchesValues
                                     ? indexed.addOtherRows(fetched)
-                                    : query.keepsValues() ? fetched : indexed.replaceFailedRows(fetched);
+                                    : keepsFailedRows ? indexed.replaceFailedRows(fetched) : fetched;
                             ResidentRows resident = fetchesValues ? indexed.retainRevisions(candidateRows) : indexed;
                             if (!userRows.failedIndexes().isEmpty()) {
                                 fetchError = user.describeFailure();
