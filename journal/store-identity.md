@@ -24,4 +24,18 @@ a failing write, not a wrong score.
 **Cost.** A fetch reads one volatile field. `features load` and `delete` read the registry once.
 
 **Limits.** A root that has been cut off from the registry since before the copy, or that runs an earlier release, serves the old store until that stops.
-`switch-store` does not check which store the roots use: their registrations cannot gain a key without hiding them from earlier releases.
+`switch-store` asks the roots for their store over HTTP: their registrations cannot gain a key without hiding them from earlier releases.
+
+## Resident rows
+
+We assumed that withholding the proofs of a publisher on the wrong store was enough. Runs with real processes showed three failures:
+
+| Run | Before | After |
+| --- | --- | --- |
+| A publisher is left on the source of a copy, and a row is deleted after the switch. | A root on the new store scored it, with `complete: true`, for 28 s: the last proof counts for 29 s. | 0.4 s |
+| A backup is restored into another store, and the publishers restart one at a time, without a record. | The standby copied the old store's table, and its own feed covered that table's proof, so it compared nothing. Roots scored the old row for as long as the run lasted. | One comparison, and the right row |
+| The copy has another shard count. | By its code, the first restarted publisher exited. | It takes the oldest proof for every shard. |
+
+A publisher's status now names its store, and a subscriber on a store with other rows backdates that publisher's proofs. Roots and takeovers already
+handle an old proof, and a standby passes it on, so nothing else needs to know whose rows a table has. Refusing such a publisher in the handshake would instead split
+the publishers into two groups during every move, and reload every leaf. `StoreMoveTest` has the three cases.

@@ -94,7 +94,7 @@ public final class PublisherEngine {
         server = new StreamServer(
                 table,
                 settings.credentials(),
-                new PublisherStatus(instanceId, false, false, false, History.EMPTY),
+                new PublisherStatus(instanceId, false, false, false, History.EMPTY, ""),
                 settings.maxBlockOrdinalCount(),
                 meterRegistry);
         directory =
@@ -106,7 +106,7 @@ public final class PublisherEngine {
                 scheduler::getNanoTime,
                 this::publishChange,
                 this::stopAfterFailure);
-        subscriber = new Subscriber(directory, replica);
+        subscriber = new Subscriber(directory, replica, store.getIdentity()::hasSameRows, scheduler::getNanoTime);
         registerGauges(meterRegistry);
     }
 
@@ -266,7 +266,8 @@ public final class PublisherEngine {
                 follower != null,
                 ready,
                 isLagging(),
-                table.getReplication().getHistory()));
+                table.getReplication().getHistory(),
+                source.store().getIdentity().getStoreId()));
     }
 
     private void stopAfterFailure(RuntimeException failure) {

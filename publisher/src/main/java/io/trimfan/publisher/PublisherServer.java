@@ -57,7 +57,7 @@ public final class PublisherServer implements AutoCloseable {
         this.options = options;
         node = options.node();
         registry = RegistryClient.connect(node.registry(), node.credentials());
-        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreAccess);
+        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreIdentity);
         senders = new EventLoops("sender", node.threadCount());
         EventLoopScheduler scheduler = tableThread.getSchedulers().getFirst();
         TlsFiles tls = node.credentials().getTls();

@@ -77,7 +77,7 @@ final class AuthenticationTest {
                             CLUSTER_ID, reader.readJson(Handshake.Hello.class).mac()))
                     .sendFrame(link, FrameKind.WELCOME);
             new WireWriter()
-                    .writeJson(new PublisherStatus(1, true, true, false, history))
+                    .writeJson(new PublisherStatus(1, true, true, false, history, ""))
                     .sendFrame(link, FrameKind.STATUS);
         });
         assertThat(isServed(cluster.credentials, CLUSTER_ID)).isFalse();

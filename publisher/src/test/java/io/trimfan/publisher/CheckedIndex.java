@@ -83,8 +83,7 @@ final class CheckedIndex implements IndexListener {
         provenNanos =
                 Arrays.stream(nanos).map(time -> time - node.clockOffsetNanos).toArray();
         for (Entry entry : entryById.values()) {
-            long excessNanos =
-                    provenNanos[SimulatedStore.computeShard(entry.id)] - store.getReplacementNanos(entry.revision);
+            long excessNanos = provenNanos[store.computeShard(entry.id)] - store.getReplacementNanos(entry.revision);
             if (excessNanos > 0 && store.getReplacementNanos(entry.revision) != SimulatedStore.NEVER) {
                 fail("%s is proven for %d ns after it was replaced", entry, excessNanos);
             }

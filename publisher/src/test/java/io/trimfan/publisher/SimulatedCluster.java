@@ -50,7 +50,6 @@ final class SimulatedCluster {
     }
 
     final SimulatedNetwork network;
-    final SimulatedStore store;
     final SplittableRandom random;
     final Credentials credentials = Credentials.generate(null);
     final List<String> addresses;
@@ -58,6 +57,7 @@ final class SimulatedCluster {
     final List<CheckedIndex> indexes = new ArrayList<>();
     final List<CheckedTable> tables = new ArrayList<>();
     final List<RuntimeException> failures = new ArrayList<>();
+    SimulatedStore store;
     TableLimits limits = new TableLimits(1 << 30, 100_000);
     int maxBlockOrdinalCount = 100;
 
@@ -87,6 +87,10 @@ final class SimulatedCluster {
 
     /** Replaces the publisher's previous run, which must have crashed. */
     void startPublisher(int index) {
+        startPublisher(index, store);
+    }
+
+    void startPublisher(int index, SimulatedStore publisherStore) {
         Node node = network.new Node(addresses.get(index));
         MeterRegistry meters = new SimpleMeterRegistry();
         PublisherEngine engine = new PublisherEngine(
@@ -94,7 +98,7 @@ final class SimulatedCluster {
                         "publisher-" + index, credentials, limits, random.nextLong(), maxBlockOrdinalCount),
                 node,
                 node,
-                store.connect(node),
+                publisherStore.connect(node),
                 meters,
                 failures::add);
         node.listenerFactory = engine::createListener;
@@ -130,7 +134,7 @@ final class SimulatedCluster {
     }
 
     StreamClient createClient(Node node, Credentials clientCredentials, String clusterId) {
-        StreamClient client = new StreamClient(node, node, clientCredentials, node.address);
+        StreamClient client = new StreamClient(node, node, clientCredentials, node.address, store::hasSameRows);
         client.setPublishers(clusterId, addresses);
         return client;
     }

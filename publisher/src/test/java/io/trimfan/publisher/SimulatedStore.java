@@ -7,6 +7,8 @@ import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -29,7 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** A sharded store with a change feed, which remembers when each revision stopped being current. */
-final class SimulatedStore {
+final class SimulatedStore implements StoreIdentity {
     static final int SHARD_COUNT = 2;
     static final long NEVER = Long.MAX_VALUE;
     static final Feature CLICKS = createFeature("clicks", ValueType.INT64, "counts");
@@ -48,23 +50,58 @@ final class SimulatedStore {
     record Version(long id, Row row, long expiryNanos) {}
 
     final TreeMap<Long, Version> currentVersions = new TreeMap<>();
-    final Map<Long, Version> versionByRevision = new HashMap<>();
-    final boolean[] isShardDown = new boolean[SHARD_COUNT];
+    final Map<Long, Version> versionByRevision;
+    final boolean[] isShardDown;
     long maxFetchNanos = MILLISECONDS.toNanos(20);
     long fetchedRowCount;
 
+    /** The store whose copy the registry records this one to be. */
+    String sourceId = "";
+
+    private final String storeId;
+    private final int shardCount;
     private final SimulatedNetwork network;
     private final RandomValues values;
     private final Map<Long, Long> replacementNanosByRevision = new HashMap<>();
     private final List<Feed> feeds = new ArrayList<>();
 
     SimulatedStore(SimulatedNetwork network) {
+        this(network, "store", SHARD_COUNT, new HashMap<>());
+    }
+
+    private SimulatedStore(
+            SimulatedNetwork network, String storeId, int shardCount, Map<Long, Version> versionByRevision) {
+        this.storeId = storeId;
+        this.shardCount = shardCount;
+        this.versionByRevision = versionByRevision;
+        isShardDown = new boolean[shardCount];
         this.network = network;
         values = new RandomValues(network.random.nextLong(), 0.3);
     }
 
-    static int computeShard(long id) {
-        return new EntityKey(Scope.CANDIDATE, id).computeShard(SHARD_COUNT);
+    SimulatedStore createCopy(String copyId, int copyShardCount) {
+        SimulatedStore copy = new SimulatedStore(network, copyId, copyShardCount, versionByRevision);
+        copy.currentVersions.putAll(currentVersions);
+        return copy;
+    }
+
+    @Override
+    public StoreAccess getAccess() {
+        return StoreAccess.READ_WRITE;
+    }
+
+    @Override
+    public String getStoreId() {
+        return storeId;
+    }
+
+    @Override
+    public boolean hasSameRows(String otherId) {
+        return otherId.equals(storeId) || (!sourceId.isEmpty() && otherId.equals(sourceId));
+    }
+
+    int computeShard(long id) {
+        return new EntityKey(Scope.CANDIDATE, id).computeShard(shardCount);
     }
 
     /** Replaces or adds the groups of {@code layouts}. */
@@ -112,12 +149,17 @@ final class SimulatedStore {
         return new CandidateStore() {
             @Override
             public int getShardCount() {
-                return SHARD_COUNT;
+                return shardCount;
+            }
+
+            @Override
+            public StoreIdentity getIdentity() {
+                return SimulatedStore.this;
             }
 
             @Override
             public void subscribe(ChangeListener listener) {
-                for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                for (int shard = 0; shard < shardCount; shard++) {
                     feeds.add(new Feed(node, shard, listener));
                     feeds.getLast().pollChanges();
                 }

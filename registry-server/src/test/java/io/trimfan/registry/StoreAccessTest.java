@@ -11,12 +11,12 @@ import static org.awaitility.Awaitility.await;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.registry.admin.StoreRecordAdmin;
 import io.trimfan.registry.storage.StoreRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -29,14 +29,14 @@ class StoreAccessTest {
 
     @Test
     void accessFollowsACopyItsCancellationAndASwitch() {
-        Supplier<StoreAccess> source = client.watchStoreAccess(() -> "source");
-        Supplier<StoreAccess> copy = client.watchStoreAccess(() -> "copy");
+        StoreIdentity source = client.watchStoreIdentity(() -> "source");
+        StoreIdentity copy = client.watchStoreIdentity(() -> "copy");
         waitForAccess(source, READ_WRITE);
         waitForAccess(copy, READ_WRITE);
 
         admin.recordCopy("source", "copy");
         waitForAccess(copy, READ_ONLY);
-        assertThat(source.get()).isEqualTo(READ_WRITE);
+        assertThat(source.getAccess()).isEqualTo(READ_WRITE);
 
         admin.forgetCopy("source");
         waitForAccess(copy, DENIED);
@@ -50,20 +50,34 @@ class StoreAccessTest {
     }
 
     @Test
+    void onlyARecordedCopyHasTheRowsOfItsSource() {
+        StoreIdentity copy = client.watchStoreIdentity(() -> "copy");
+        await().until(() -> copy.hasSameRows("copy"));
+        assertThat(copy.hasSameRows("source")).isFalse();
+
+        admin.recordCopy("source", "copy");
+        await().until(() -> copy.hasSameRows("source"));
+        assertThat(copy.hasSameRows("third")).isFalse();
+
+        admin.switchStore("copy");
+        await().until(() -> !copy.hasSameRows("source"));
+    }
+
+    @Test
     void lostRecordDoesNotReinstateAnOldStore() {
         admin.switchStore("new");
-        Supplier<StoreAccess> old = client.watchStoreAccess(() -> "old");
+        StoreIdentity old = client.watchStoreIdentity(() -> "old");
         waitForAccess(old, DENIED);
 
         TestRegistry.deleteTree(client);
 
-        await().during(Duration.ofSeconds(1)).until(() -> old.get() == DENIED);
+        await().during(Duration.ofSeconds(1)).until(() -> old.getAccess() == DENIED);
     }
 
     @Test
     void storeThatCannotBeAskedForItsIdIsNotServed() {
         AtomicBoolean isDown = new AtomicBoolean(true);
-        Supplier<StoreAccess> access = client.watchStoreAccess(() -> {
+        StoreIdentity access = client.watchStoreIdentity(() -> {
             if (isDown.get()) {
                 throw new TrimfanException(TrimfanException.Code.UNAVAILABLE, "the store is down");
             }
@@ -84,11 +98,11 @@ class StoreAccessTest {
     @Test
     void registryOutageEndsAccessOnlyDuringAMove() throws IOException {
         admin.recordCopy("source", "copy");
-        Supplier<StoreAccess> moving = client.watchStoreAccess(() -> "source");
+        StoreIdentity moving = client.watchStoreIdentity(() -> "source");
         REGISTRY.selectNewChroot();
         RegistryClient otherClient = REGISTRY.connectClient();
         new StoreRecordAdmin(otherClient).switchStore("only");
-        Supplier<StoreAccess> settled = otherClient.watchStoreAccess(() -> "only");
+        StoreIdentity settled = otherClient.watchStoreIdentity(() -> "only");
         waitForAccess(moving, READ_WRITE);
         waitForAccess(settled, READ_WRITE);
 
@@ -96,7 +110,7 @@ class StoreAccessTest {
         try {
             waitForAccess(moving, UNKNOWN);
             await().until(() -> !otherClient.getSession().isResponsive());
-            assertThat(settled.get()).isEqualTo(READ_WRITE);
+            assertThat(settled.getAccess()).isEqualTo(READ_WRITE);
         } finally {
             REGISTRY.startServer();
         }
@@ -122,7 +136,7 @@ class StoreAccessTest {
         assertThat(admin.findRecord()).isEmpty();
     }
 
-    private static void waitForAccess(Supplier<StoreAccess> access, StoreAccess expected) {
-        await().until(access::get, expected::equals);
+    private static void waitForAccess(StoreIdentity access, StoreAccess expected) {
+        await().until(access::getAccess, expected::equals);
     }
 }

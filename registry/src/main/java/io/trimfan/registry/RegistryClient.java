@@ -7,7 +7,7 @@ import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.Names;
 import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
-import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.storage.BlobStore;
@@ -56,14 +56,14 @@ public final class RegistryClient implements AutoCloseable {
     }
 
     /**
-     * Returns a supplier, which never blocks, of what the registry currently allows with a feature store.
+     * Follows what the registry records about a feature store.
      *
      * @param storeIdReader returns that store's ID. It may block, and is called again if it throws.
      */
-    public Supplier<StoreAccess> watchStoreAccess(Supplier<String> storeIdReader) {
+    public StoreIdentity watchStoreIdentity(Supplier<String> storeIdReader) {
         StoreWatcher watcher = new StoreWatcher(session, storeIdReader);
         storeWatchers.add(watcher);
-        return watcher::getAccess;
+        return watcher;
     }
 
     /** Starts an epoch if the registry has lost these records, which this node or a peer follows. Never blocks. */

@@ -1,6 +1,7 @@
 package io.trimfan.registry;
 
 import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.StoreRecord;
@@ -12,36 +13,61 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Compares the store that a node has opened with the registry's {@link StoreRecord}, whenever that changes. */
-final class StoreWatcher implements AutoCloseable {
+final class StoreWatcher implements StoreIdentity, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreWatcher.class);
 
-    private record Verdict(StoreAccess access, boolean isMoving) {}
+    /** {@code move} is the record while that names a copy. */
+    private record Verdict(StoreAccess access, @Nullable StoreRecord move) {}
 
     private final RegistrySession session;
     private final Supplier<String> storeIdReader;
     private final RetryingTask task = new RetryingTask("registry-store-watch", this::refreshVerdict);
+    /** Publishers and their subscribers compare IDs also without a record, or without the registry. */
+    private final RetryingTask idTask = new RetryingTask("store-id", this::readStoreId);
     /** One instance, so that repeated reads set one watch. */
     private final Watcher watcher = _ -> task.requestRun();
 
-    private volatile Verdict verdict = new Verdict(StoreAccess.UNKNOWN, false);
+    private volatile Verdict verdict = new Verdict(StoreAccess.UNKNOWN, null);
 
-    // Only the task's thread accesses these.
+    private volatile String storeId = "";
+
+    /** Only the task's thread accesses it. */
     private @Nullable StoreRecord comparedRecord;
-    private @Nullable String storeId;
 
     StoreWatcher(RegistrySession session, Supplier<String> storeIdReader) {
         this.session = session;
         this.storeIdReader = storeIdReader;
         session.addConnectionListener(_ -> task.requestRun());
         task.requestRun();
+        idTask.requestRun();
     }
 
     /** A move can end at any time in favor of either store, so a node that would not hear of that serves neither. */
-    StoreAccess getAccess() {
+    @Override
+    public StoreAccess getAccess() {
         Verdict current = verdict;
-        return current.isMoving && current.access.allowsReads() && !session.isResponsive()
+        return current.move != null && current.access.allowsReads() && !session.isResponsive()
                 ? StoreAccess.UNKNOWN
                 : current.access;
+    }
+
+    @Override
+    public String getStoreId() {
+        return storeId;
+    }
+
+    @Override
+    public boolean hasSameRows(String otherId) {
+        StoreRecord move = verdict.move;
+        return StoreIdentity.super.hasSameRows(otherId)
+                || (move != null
+                        && move.selectAccess(otherId).allowsReads()
+                        && getAccess().allowsReads());
+    }
+
+    /** Synchronized, so that an ID from before a recording does not overwrite the recorded one. */
+    private synchronized void readStoreId() {
+        storeId = storeIdReader.get();
     }
 
     private void refreshVerdict() {
@@ -53,7 +79,7 @@ final class StoreWatcher implements AutoCloseable {
             compareRecord(record.get());
         } else if (comparedRecord == null) {
             // Otherwise the registry has lost the record, and the last verdict stands.
-            verdict = new Verdict(StoreAccess.READ_WRITE, false);
+            verdict = new Verdict(StoreAccess.READ_WRITE, null);
         }
     }
 
@@ -62,14 +88,14 @@ final class StoreWatcher implements AutoCloseable {
             return;
         }
         // The store may be down, so the last known ID decides until the current one is read.
-        if (storeId != null) {
+        if (!storeId.isEmpty()) {
             applyRecord(record, storeId);
         }
         try {
-            storeId = storeIdReader.get();
+            readStoreId();
         } catch (RuntimeException e) {
-            if (storeId == null) {
-                verdict = new Verdict(StoreAccess.UNKNOWN, false);
+            if (storeId.isEmpty()) {
+                verdict = new Verdict(StoreAccess.UNKNOWN, null);
             }
             throw e;
         }
@@ -85,11 +111,12 @@ final class StoreWatcher implements AutoCloseable {
     }
 
     private void applyRecord(StoreRecord record, String openedStoreId) {
-        verdict = new Verdict(record.selectAccess(openedStoreId), record.copyId() != null);
+        verdict = new Verdict(record.selectAccess(openedStoreId), record.copyId() == null ? null : record);
     }
 
     @Override
     public void close() {
         task.close();
+        idTask.close();
     }
 }

@@ -2,6 +2,7 @@ package io.trimfan.root;
 
 import com.google.common.base.Stopwatch;
 import io.netty.handler.ssl.SslContext;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.NodeOptions;
 import io.trimfan.resident.index.ResidentIndex;
@@ -35,13 +36,14 @@ final class IndexSubscription implements AutoCloseable {
     private final CompletableFuture<RowStream.Subscription> subscription;
     private volatile boolean hasPublishers;
 
-    IndexSubscription(ResidentIndex index, NodeOptions node, @Nullable SslContext sslContext) {
+    IndexSubscription(ResidentIndex index, StoreIdentity store, NodeOptions node, @Nullable SslContext sslContext) {
         this.index = index;
         stream = new StreamClient(
                 scheduler,
                 new NettyConnector(scheduler, sslContext, CongestionControl.SYSTEM),
                 node.credentials(),
-                node.id());
+                node.id(),
+                store::hasSameRows);
         subscription = CompletableFuture.supplyAsync(
                 () -> stream.subscribeIndex(new IndexUpdater(index, scheduler)), scheduler);
     }

@@ -83,7 +83,7 @@ public final class RootServer implements AutoCloseable {
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         registry = RegistryClient.connect(node.registry(), node.credentials());
-        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreAccess);
+        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreIdentity);
         workers = new EventLoops("worker", node.threadCount());
         senders = new SenderPool(node.threadCount());
         List<WorkerRuntime> runtimes = workers.getSchedulers().stream()
@@ -105,7 +105,9 @@ public final class RootServer implements AutoCloseable {
                 RowSource.of(store),
                 () -> registry.isConnected() && registry.getSession().isResponsive(),
                 meterRegistry);
-        indexSubscription = settings.usesIndex() ? new IndexSubscription(engine.getIndex(), node, sslContext) : null;
+        indexSubscription = settings.usesIndex()
+                ? new IndexSubscription(engine.getIndex(), store.getIdentity(), node, sslContext)
+                : null;
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {
             meterRegistry.gauge(

@@ -13,6 +13,7 @@ import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
@@ -41,7 +42,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +55,13 @@ final class BackedFeatureStore implements FeatureStore {
      */
     private final SecureRandom random = new SecureRandom();
     private final StoreBackend backend;
-    private final Supplier<StoreAccess> access;
+    private final StoreIdentity identity;
     private final LayoutCache layouts;
     private final List<FeedThread> feeds = new CopyOnWriteArrayList<>();
     private final ChangeWriter writer;
 
-    BackedFeatureStore(StoreBackend backend, Supplier<StoreAccess> access) {
-        this.access = access;
+    BackedFeatureStore(StoreBackend backend, StoreIdentity identity) {
+        this.identity = identity;
         this.backend = backend;
         layouts = new LayoutCache(backend);
         writer = backend.createWriter(layouts);
@@ -74,7 +74,12 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public StoreAccess getAccess() {
-        return access.get();
+        return identity.getAccess();
+    }
+
+    @Override
+    public StoreIdentity getIdentity() {
+        return identity;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
@@ -57,12 +58,12 @@ public interface FeatureStore extends AutoCloseable {
      * Opens a store whose rows a node will serve. While its {@link #getAccess access} forbids them, fetches and writes fail, and
      * the change feed sends no proof.
      *
-     * @param accessWatcher receives {@link #fetchStoreId}; normally {@code RegistryClient::watchStoreAccess}
+     * @param identityWatcher receives {@link #fetchStoreId}; normally {@code RegistryClient::watchStoreIdentity}
      */
     static FeatureStore open(
-            String uri, Credentials credentials, Function<Supplier<String>, Supplier<StoreAccess>> accessWatcher) {
+            String uri, Credentials credentials, Function<Supplier<String>, StoreIdentity> identityWatcher) {
         StoreBackend backend = openBackend(uri, credentials);
-        return new BackedFeatureStore(backend, accessWatcher.apply(backend::fetchStoreId));
+        return new BackedFeatureStore(backend, identityWatcher.apply(backend::fetchStoreId));
     }
 
     /** Returns the {@link #fetchStoreId ID} of the store at {@code uri}, which from then on does not depend on the URI. */
@@ -115,6 +116,9 @@ public interface FeatureStore extends AutoCloseable {
 
     /** Never blocks. A node must not answer from cached rows unless this allows reads. */
     StoreAccess getAccess();
+
+    /** Knows the store's ID only if the store was opened with a watcher. */
+    StoreIdentity getIdentity();
 
     /** Returns the row of each ID, with every write that was acknowledged before this call, or null if there is no such entity. */
     CompletableFuture<@Nullable Row[]> fetchRows(Scope scope, long[] ids);

@@ -10,6 +10,7 @@ import io.trimfan.stream.wire.ShapeCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
+import java.util.stream.LongStream;
 
 /** A root's subscription. */
 final class IndexConsumer implements StreamConsumer {
@@ -17,6 +18,7 @@ final class IndexConsumer implements StreamConsumer {
     private final SubscriberState state = new SubscriberState();
     private final ShapeCodec.Decoder shapes = new ShapeCodec.Decoder();
     private int ordinalCount;
+    private int shardCount;
     private boolean loaded;
     private boolean closed;
 
@@ -50,7 +52,16 @@ final class IndexConsumer implements StreamConsumer {
         state.setPosition(progress.position());
         loaded |= progress.caughtUp();
         if (progress.endsBatch() && loaded) {
+            shardCount = progress.provenNanos().length;
             listener.onBatchEnd(progress.provenNanos());
+        }
+    }
+
+    @Override
+    public void revokeProofs(long nanos) {
+        if (shardCount > 0) {
+            listener.onBatchEnd(
+                    LongStream.generate(() -> nanos).limit(shardCount).toArray());
         }
     }
 

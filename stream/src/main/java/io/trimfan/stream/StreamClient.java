@@ -11,16 +11,30 @@ import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of a root or a leaf. Without any, it has no connection and no timer. */
 public final class StreamClient implements RowStream {
     private final Scheduler scheduler;
     private final PublisherDirectory directory;
+    private final Predicate<String> storeFilter;
     private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
     private Scheduler.@Nullable ScheduledTask tick;
 
+    /** For a node without a feature store, which cannot check whose proofs it gets. */
     public StreamClient(Scheduler scheduler, Connector connector, Credentials credentials, String nodeId) {
+        this(scheduler, connector, credentials, nodeId, _ -> true);
+    }
+
+    /** {@code storeFilter} accepts the IDs of the feature stores whose proofs hold for this node's. */
+    public StreamClient(
+            Scheduler scheduler,
+            Connector connector,
+            Credentials credentials,
+            String nodeId,
+            Predicate<String> storeFilter) {
+        this.storeFilter = storeFilter;
         this.scheduler = scheduler;
         directory = new PublisherDirectory(connector, credentials, nodeId, false, this::selectPublisher);
     }
@@ -62,7 +76,7 @@ public final class StreamClient implements RowStream {
 
         OpenSubscription(StreamConsumer consumer, Runnable closeListener) {
             this.closeListener = closeListener;
-            subscriber = new Subscriber(directory, consumer);
+            subscriber = new Subscriber(directory, consumer, storeFilter, scheduler::getNanoTime);
             subscribers.add(subscriber);
             if (tick == null) {
                 tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, StreamClient.this::handleTick);

@@ -26,6 +26,7 @@ class StoreSwitchTest {
                 1, spec -> spec.rootCount(2).replicaCount(1).featureStore(new StoreSpec.External(oldUri)))) {
             SampleData.deployModel(cluster);
             cluster.runCommand("features", "copy", "--from=" + oldUri, "--to=" + newUri);
+            cluster.tryCommand("admin", "switch-store", "--to=" + newUri).assertFailure("a root is ready on " + oldUri);
             Path clusterDirectory = cluster.getProcesses().getSpec().directory();
             Path manifest = clusterDirectory.resolve("state/nodes.yaml");
             Files.writeString(manifest, Files.readString(manifest).replace(oldUri, newUri));
@@ -46,6 +47,8 @@ class StoreSwitchTest {
             cluster.runCommand("admin", "resume-store-writes");
             waitForRefusal(cluster, "r0");
             waitForScores(cluster, "r1");
+            cluster.tryCommand("admin", "switch-store", "--to=" + newUri)
+                    .assertFailure("a root is not ready on " + newUri);
             cluster.runCommand("admin", "switch-store", "--prepare", "--to=" + newUri);
             waitForScores(cluster, "r0");
 
@@ -54,6 +57,13 @@ class StoreSwitchTest {
             await().atMost(TestCluster.TIMEOUT)
                     .until(() -> sendDeletion(cluster).statusCode() == 200);
             waitForRefusal(cluster, "r1");
+            // cluster.yaml still names the old store, which is not fenced.
+            cluster.tryCommand("features", "load", "--scope=candidate", clusterDirectory.resolve("candidates.jsonl"))
+                    .assertFailure("no root reads");
+
+            cluster.runCommand("admin", "switch-store", "--force", "--to=" + oldUri);
+            waitForRefusal(cluster, "r0");
+            waitForScores(cluster, "r1");
         }
     }
 

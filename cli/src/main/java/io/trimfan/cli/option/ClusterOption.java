@@ -2,6 +2,7 @@ package io.trimfan.cli.option;
 
 import com.google.common.io.Closer;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.node.Credentials;
@@ -102,7 +103,7 @@ public final class ClusterOption {
     }
 
     /**
-     * Throws if {@code store} is a copy that the cluster has yet to switch to. Starts a {@link CommitWitness}, which {@code closer}
+     * Throws if {@code store} is a copy that the cluster has yet to switch to, or if {@code cluster.yaml} names it and the registry another. Starts a {@link CommitWitness}, which {@code closer}
      * stops, if it is the cluster's Valkey or Redis server.
      *
      * @param allowsUnchecked whether a registry that cannot be read only causes a warning
@@ -125,10 +126,17 @@ public final class ClusterOption {
             }
             return;
         }
-        if (record.map(StoreRecord::copyId)
-                .filter(id -> id.equals(store.fetchStoreId()))
-                .isPresent()) {
-            throw StoreAccess.READ_ONLY.createRefusal();
+        StoreAccess access =
+                record.map(value -> value.selectAccess(store.fetchStoreId())).orElse(StoreAccess.READ_WRITE);
+        if (access == StoreAccess.READ_ONLY) {
+            throw access.createRefusal();
+        }
+        if (access == StoreAccess.DENIED && isClusterStore(storeUri)) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the registry records the feature store %s, and no root reads the one in cluster.yaml; correct its feature_store,"
+                            + " or run `trimfan admin switch-store`",
+                    record.orElseThrow().storeId());
         }
         CommitTracker tracker = store.findCommitTracker();
         String storeName = tracker == null ? null : findTrackedStoreName(storeUri);

@@ -2,6 +2,7 @@ package io.trimfan.cli.rollout;
 
 import static java.util.stream.Collectors.toCollection;
 
+import io.trimfan.cli.option.RootResponses;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.ModelVersion;

@@ -3,6 +3,7 @@ package io.trimfan.cli.rollout;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.cli.option.RootResponses;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.Convergence;

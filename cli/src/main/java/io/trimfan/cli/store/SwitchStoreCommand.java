@@ -2,15 +2,23 @@ package io.trimfan.cli.store;
 
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
+import io.trimfan.cli.option.RootResponses;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.admin.StoreRecordAdmin;
+import io.trimfan.root.api.OpenedStore;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreUri;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +28,7 @@ import picocli.CommandLine.Option;
         name = "switch-store",
         description = {
             "Record a feature store in the registry as the cluster's.",
-            "Roots on every other store stop serving at once, so first move them to this one."
+            "Roots on every other store stop serving at once, so it is refused until a root is ready on this one, unless none runs."
         })
 public final class SwitchStoreCommand implements Runnable {
     // cluster.yaml is no default, since in the middle of a move it may name either store.
@@ -39,6 +47,11 @@ public final class SwitchStoreCommand implements Runnable {
                     "Only let roots read it too, as 'features copy' does. It must have the recorded store's rows.")
     private boolean isPreparation;
 
+    @Option(
+            names = "--force",
+            description = "Switch although no running root is ready on the store, as after a restore into it.")
+    private boolean isForced;
+
     @Mixin
     private ClusterOption cluster;
 
@@ -54,6 +67,9 @@ public final class SwitchStoreCommand implements Runnable {
                 // Without a record, roots already read any store.
                 admin.findRecord().ifPresent(record -> admin.recordCopy(record.storeId(), storeId));
             } else {
+                if (!isForced) {
+                    checkReadyRoot(registry.listRoots(), storeId);
+                }
                 admin.switchStore(storeId);
             }
             output.printResult(
@@ -62,6 +78,23 @@ public final class SwitchStoreCommand implements Runnable {
                             "%s %s.",
                             isPreparation ? "Roots may read the store" : "Roots now serve only the store", storeId));
         }
+    }
+
+    private void checkReadyRoot(List<RootRecord> roots, String storeId) {
+        RootResponses<OpenedStore> responses =
+                RootResponses.fetchDocuments(roots, cluster.loadCredentials(), OpenedStore.PATH, OpenedStore.class);
+        if (roots.isEmpty() || responses.documents().contains(new OpenedStore(storeId, true))) {
+            return;
+        }
+        Stream<String> states = responses.documents().stream()
+                .distinct()
+                .map(root -> "a root is %s on %s".formatted(root.ready() ? "ready" : "not ready", root.storeId()));
+        throw new TrimfanException(
+                Code.FAILED_PRECONDITION,
+                "no root is ready on the store %s, so the switch could stop all scoring: %s. After 'features copy', restart a root with"
+                        + " that store's URI first. To switch all the same, as after a restore, pass --force",
+                storeId,
+                Stream.concat(states, responses.errors().stream()).collect(Collectors.joining("; ")));
     }
 
     /** The read fails for a store that no root could use, such as one with an unfinished import. */

@@ -2,8 +2,6 @@ package io.trimfan.publisher.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.trimfan.core.TrimfanException;
-import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.publisher.table.RowState;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.publisher.table.TableLimits;
@@ -19,6 +17,7 @@ import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** A standby's subscription, which makes its table a copy of the active publisher's. */
 public final class ReplicaConsumer implements StreamConsumer {
@@ -87,26 +86,37 @@ public final class ReplicaConsumer implements StreamConsumer {
 
     @Override
     public void onProgress(Progress progress) {
-        if (progress.endsBatch() && progress.provenNanos().length != shardCount) {
-            failureHandler.accept(new TrimfanException(
-                    Code.FAILED_PRECONDITION,
-                    "the active publisher's store has %d shards and this one's has %d; give all publishers the same --feature-store",
-                    progress.provenNanos().length,
-                    shardCount));
-            return;
-        }
         if (!progress.position().isLive()) {
             backlogNanos = clock.getAsLong();
         }
         table.applyChange(() -> {
             table.getReplication().setPosition(progress.position());
             if (progress.endsBatch() && (progress.caughtUp() || table.getProvenNanos() != null)) {
-                table.setProvenNanos(progress.provenNanos());
+                table.setProvenNanos(convertProofs(progress.provenNanos()));
             }
         });
         if (progress.endsBatch()) {
             changeListener.run();
         }
+    }
+
+    @Override
+    public void revokeProofs(long nanos) {
+        if (table.getProvenNanos() != null) {
+            table.applyChange(() -> table.setProvenNanos(convertProofs(new long[] {nanos})));
+            changeListener.run();
+        }
+    }
+
+    /** During a move, the active publisher's store may have another shard count. Its oldest proof then holds for every shard. */
+    private long[] convertProofs(long[] provenNanos) {
+        if (provenNanos.length == shardCount) {
+            return provenNanos;
+        }
+        long oldestNanos = LongStream.of(provenNanos)
+                .reduce((left, right) -> left - right < 0 ? left : right)
+                .orElseThrow();
+        return LongStream.generate(() -> oldestNanos).limit(shardCount).toArray();
     }
 
     private void readEntries(WireReader reader, long clockOffsetNanos) {

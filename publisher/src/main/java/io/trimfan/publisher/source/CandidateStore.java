@@ -2,6 +2,7 @@ package io.trimfan.publisher.source;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.RowRead;
@@ -20,6 +21,11 @@ public interface CandidateStore {
             @Override
             public int getShardCount() {
                 return store.getShardCount();
+            }
+
+            @Override
+            public StoreIdentity getIdentity() {
+                return store.getIdentity();
             }
 
             @Override
@@ -45,6 +51,8 @@ public interface CandidateStore {
     }
 
     int getShardCount();
+
+    StoreIdentity getIdentity();
 
     /** The times of the proofs are those of the publisher's scheduler. */
     void subscribe(ChangeListener listener);

@@ -89,6 +89,7 @@ public final class ApiServer implements AutoCloseable {
         OperatorRoutes operatorRoutes = new OperatorRoutes(
                 service,
                 () -> !draining.get() && readiness.getAsBoolean(),
+                store::fetchStoreId,
                 authorizer,
                 registry,
                 traffic,

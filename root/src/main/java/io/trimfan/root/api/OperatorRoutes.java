@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 record OperatorRoutes(
         ScoringService service,
         BooleanSupplier readiness,
+        Supplier<String> storeIdReader,
         Authorizer authorizer,
         PrometheusMeterRegistry registry,
         TrafficWindow traffic,
@@ -66,6 +67,7 @@ record OperatorRoutes(
                 "/v1/overview",
                 () -> Overview.of(service.getStatus(), traffic.summarizeTraffic(), service.getCanaryReports()));
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
+        addJsonRoute(builder, OpenedStore.PATH, () -> new OpenedStore(storeIdReader.get(), readiness.getAsBoolean()));
         addJsonRoute(builder, "/v1/canaries", this::listCanaryReports);
         addAuthorizedRoute(
                 builder,

@@ -16,4 +16,7 @@ public interface StreamConsumer {
 
     /** The proofs are by the subscriber's clock. */
     void onProgress(Progress progress);
+
+    /** Replaces the proofs so far by the earlier time {@code nanos}, if the consumer has any. */
+    default void revokeProofs(long nanos) {}
 }

@@ -6,7 +6,11 @@ import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.stream.wire.WireWriter;
 import io.trimfan.transport.ProtocolException;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +25,22 @@ public final class Subscriber {
     /** Keeps the clock's offset recent, and the connection open while the publisher has no batch. */
     private static final int PING_TICK_COUNT = 5;
 
+    /** The age of a revoked proof. No root uses its rows, and no feed reaches back to it, so a takeover compares every row. */
+    private static final long REVOKED_AGE_NANOS = TimeUnit.DAYS.toNanos(3650);
+
     private final PublisherDirectory directory;
+    private final Predicate<String> storeFilter;
+    private final LongSupplier clock;
     private final StreamConsumer consumer;
     private @Nullable String address;
     private @Nullable Session session;
     private @Nullable String lastFailure;
 
-    public Subscriber(PublisherDirectory directory, StreamConsumer consumer) {
+    /** The proofs of a publisher whose store's ID fails {@code storeFilter} are revoked: its rows may be outdated by any amount. */
+    public Subscriber(
+            PublisherDirectory directory, StreamConsumer consumer, Predicate<String> storeFilter, LongSupplier clock) {
+        this.storeFilter = storeFilter;
+        this.clock = clock;
         this.directory = directory;
         this.consumer = consumer;
     }
@@ -66,6 +79,8 @@ public final class Subscriber {
     private final class Session implements PublisherConnection.Listener {
         private final PublisherConnection connection;
         private boolean subscribed;
+        private String storeId = "";
+        private boolean isRevoked;
         private long unacknowledgedBytes;
 
         Session(String publisherAddress) {
@@ -74,6 +89,7 @@ public final class Subscriber {
 
         @Override
         public void onStatus(PublisherStatus status) {
+            storeId = status.storeId();
             if (subscribed) {
                 return;
             }
@@ -93,8 +109,13 @@ public final class Subscriber {
             if (!subscribed) {
                 throw new ProtocolException("stream frame %s precedes the subscription", kind);
             }
+            checkStore();
             if (kind == FrameKind.PROGRESS) {
-                consumer.onProgress(Progress.readFrom(reader, connection.getClockOffsetNanos()));
+                Progress progress = Progress.readFrom(reader, connection.getClockOffsetNanos());
+                if (isRevoked) {
+                    Arrays.fill(progress.provenNanos(), computeRevokedNanos());
+                }
+                consumer.onProgress(progress);
                 lastFailure = null;
             } else {
                 consumer.onFrame(kind, reader, frameLength, connection.getClockOffsetNanos());
@@ -104,6 +125,24 @@ public final class Subscriber {
                 connection.sendFrame(FrameKind.ACKNOWLEDGEMENT, new WireWriter().writeVarint(unacknowledgedBytes));
                 unacknowledgedBytes = 0;
             }
+        }
+
+        /** Precedes each frame, so that no earlier proof covers another store's rows. */
+        private void checkStore() {
+            boolean wasRevoked = isRevoked;
+            isRevoked = !storeFilter.test(storeId);
+            if (isRevoked && !wasRevoked) {
+                logger.warn(
+                        "Not using the rows of publisher {}, because its feature store {} is not this node's. Give both the same"
+                                + " --feature-store, or if they are one store, record it with 'trimfan admin switch-store'",
+                        address,
+                        storeId);
+                consumer.revokeProofs(computeRevokedNanos());
+            }
+        }
+
+        private long computeRevokedNanos() {
+            return clock.getAsLong() - REVOKED_AGE_NANOS;
         }
 
         @Override

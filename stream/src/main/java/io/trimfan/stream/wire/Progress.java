@@ -9,7 +9,7 @@ import java.util.Arrays;
  * @param caughtUp whether that batch is one of the publisher's latest
  * @param provenNanos the batch's proof for each shard, by the publisher's clock. It is empty for a leaf.
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Progress(Position position, boolean endsBatch, boolean caughtUp, long[] provenNanos) {
     public void writeTo(WireWriter writer) {
         position.writeTo(writer);

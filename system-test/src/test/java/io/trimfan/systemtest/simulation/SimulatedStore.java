@@ -4,6 +4,8 @@ import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
@@ -109,6 +111,21 @@ final class SimulatedStore implements RowSource {
     /** Returns a publisher's access. Its reads fail during an outage, and add no load. */
     CandidateStore connectPublisher(SimulatedProcess process) {
         return new CandidateStore() {
+            @Override
+            public StoreIdentity getIdentity() {
+                return new StoreIdentity() {
+                    @Override
+                    public StoreAccess getAccess() {
+                        return StoreAccess.READ_WRITE;
+                    }
+
+                    @Override
+                    public String getStoreId() {
+                        return "store";
+                    }
+                };
+            }
+
             @Override
             public int getShardCount() {
                 return 1;

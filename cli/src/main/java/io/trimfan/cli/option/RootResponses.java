@@ -1,8 +1,7 @@
-package io.trimfan.cli.rollout;
+package io.trimfan.cli.option;
 
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
-import io.trimfan.cli.option.RootClient;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -15,10 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** The JSON document of each root that answered, and an error message for each that did not. */
-record RootResponses<T>(List<T> documents, List<String> errors) {
+public record RootResponses<T>(List<T> documents, List<String> errors) {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    static <T> RootResponses<T> fetchDocuments(
+    public static <T> RootResponses<T> fetchDocuments(
             List<RootRecord> roots, Credentials credentials, String path, Class<T> type) {
         try (RootClient client = new RootClient(credentials, TIMEOUT)) {
             List<CompletableFuture<T>> responses = roots.stream()
