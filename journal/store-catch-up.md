@@ -34,6 +34,13 @@ Ratis asserts that the index which `takeSnapshot` returns never decreases, and s
   snapshot. It now counts as responsive during that call, whose timeout grows with the snapshot.
 - After `ALREADY_INSTALLED`, Ratis still sends every remaining chunk. The transfer now ends at that reply.
 
+## What failed
+
+With all of that, the first run on a shard of 5 GB ended with an `OutOfMemoryError` in the new node, 40 s after it had installed the snapshot. I had
+expected eviction to bound its heap. But Ratis also creates a transaction context for each entry that a follower appends, which holds the entry until it is
+applied, and the node received the log faster than it applied it. A follower with 256 MiB of such entries now delays an append for up to 400 ms,
+and then takes it as a heartbeat (`ApplyBacklog`). Refusing it would not do: a joining listener that only refuses counts as failed after 30 s.
+
 A new leader has purged its own log as usual, so an election during the catch-up can cost another snapshot.
 
 ## Measurements

@@ -2,10 +2,12 @@ package io.trimfan.storeserver.raft;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReceiver {
     private static final int MAX_REJECTED_APPEND_COUNT = 10;
 
+    /** Below the election timeout. */
+    private static final Duration BACKLOG_TIMEOUT = Duration.ofMillis(400);
+
     private final RaftServer.Division division;
     private final RaftServer server;
     private final VoteGuard guard;
@@ -38,11 +43,17 @@ public final class RaftReceiver {
     /** Guarded by {@link #writePermit}. */
     private int rejectedAppendCount;
 
+    /** Guarded by {@link #writePermit}. */
+    private final ApplyBacklog backlog;
+
     RaftReceiver(RaftServer.Division division, VoteGuard guard, Consumer<Throwable> failureListener) {
         this.failureListener = failureListener;
         this.division = division;
         this.guard = guard;
         server = division.getRaftServer();
+        backlog = new ApplyBacklog(
+                () -> division.getInfo().getLastAppliedIndex(),
+                () -> division.getRaftLog().getLastCommittedIndex());
         aliases = new CandidateAliases(division);
     }
 
@@ -102,7 +113,27 @@ public final class RaftReceiver {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
         checkLeader(request.getLeaderTerm());
         // A retry must not overtake the first attempt, since Ratis acknowledges entries that it has but has not synced.
-        return runExclusively(() -> appendEntries(request));
+        return runExclusively(() -> appendWithinBacklog(request));
+    }
+
+    /** A follower with a full backlog takes the request as a heartbeat, so that it keeps its leader and counts as responsive. */
+    private byte[] appendWithinBacklog(AppendEntriesRequestProto request) throws IOException {
+        if (request.getEntriesCount() == 0) {
+            return appendEntries(request).toByteArray();
+        }
+        long firstIndex = request.getEntries(0).getIndex();
+        boolean hasCapacity = backlog.awaitCapacity(BACKLOG_TIMEOUT);
+        AppendEntriesReplyProto reply = appendEntries(
+                hasCapacity ? request : request.toBuilder().clearEntries().build());
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            return reply.toByteArray();
+        }
+        if (!hasCapacity) {
+            // The reply to a heartbeat names the end of this log, which the leader would take as matching its own.
+            return reply.toBuilder().setNextIndex(firstIndex).build().toByteArray();
+        }
+        backlog.recordAppend(firstIndex, firstIndex + request.getEntriesCount() - 1, request.getSerializedSize());
+        return reply.toByteArray();
     }
 
     /**
@@ -122,7 +153,8 @@ public final class RaftReceiver {
                 }
                 term = Math.max(division.getInfo().getCurrentTerm(), request.getLeaderTerm());
             }
-            return appendEntries(request.toBuilder().setLeaderTerm(term).build());
+            return appendEntries(request.toBuilder().setLeaderTerm(term).build())
+                    .toByteArray();
         });
     }
 
@@ -133,9 +165,9 @@ public final class RaftReceiver {
     }
 
     /** Ratis does not treat a log that rejects every entry, by one of its assertions, as failed. */
-    private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException {
+    private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         try {
-            byte[] reply = server.appendEntries(request).toByteArray();
+            AppendEntriesReplyProto reply = server.appendEntries(request);
             rejectedAppendCount = 0;
             return reply;
         } catch (IOException | RuntimeException e) {
