@@ -131,7 +131,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 directory.finishCreation();
             }
         }
-        monitor.startRound(identity, this::getPeerState, current == null ? (_, _) -> {} : current::onRoundProgress);
+        monitor.startRound(identity, this::getPeerState, current);
     }
 
     private void openReplica(NodeIdentity identity) throws IOException {
@@ -234,6 +234,10 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     PeerState getPeerState() {
+        return handlePoll(new byte[0]);
+    }
+
+    PeerState handlePoll(byte[] body) {
         RaftReplica current = replica;
         // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower
         // the other voters' floors, so it reports none, and counts as down.
@@ -247,7 +251,8 @@ final class ReplicaSupervisor implements AutoCloseable {
                 monitor.getClock().getOwnMillis(),
                 ChangeRule.VERSION,
                 monitor.findSilenceMs(status.leaderId()),
-                directory.isCreationPending());
+                directory.isCreationPending(),
+                current == null ? null : current.getCleanRestart().handlePoll(body));
     }
 
     NodeStatus getStatus() {
@@ -281,7 +286,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
         RaftReplica current = replica;
         if (current != null) {
-            current.resignLeadership();
+            current.prepareStop();
             replica = null;
             current.close();
         }

@@ -123,7 +123,7 @@ public final class StoreNode implements AutoCloseable {
         @Override
         public byte[] handleCall(PeerMethod method, byte[] body) throws IOException {
             return switch (method) {
-                case GET_STATE -> Json.toBytes(supervisor.getPeerState());
+                case GET_STATE -> Json.toBytes(supervisor.handlePoll(body));
                 case CREATE_STORE -> {
                     directory.createStore(List.of(Json.parse(body, UUID[].class, "the disk IDs")));
                     yield new byte[0];
@@ -138,6 +138,7 @@ public final class StoreNode implements AutoCloseable {
                     replica.getReplica().getForwardedEntries().handleProposedBatches(body);
                 case PROBE_SENDER -> replica.getReplica().getForwardedEntries().handleProbe(body);
                 case AWAIT_PROPOSAL -> replica.getReplica().getProposals().awaitProposal(Longs.fromByteArray(body));
+                case RECORD_STOP -> replica.getReplica().getCleanRestart().handleDeposit(body);
                 case ADD_LISTENER -> {
                     replica.getReplica()
                             .getMembership()

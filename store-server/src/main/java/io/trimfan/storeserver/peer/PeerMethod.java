@@ -25,6 +25,8 @@ public enum PeerMethod {
     PROBE_SENDER(Role.ADMIN),
     /** Returns the results of a proposal, once it is committed. */
     AWAIT_PROPOSAL(Role.ADMIN),
+    /** Leaves the final position of a voter that is stopping. */
+    RECORD_STOP(Role.ADMIN),
     ADD_LISTENER(Role.ADMIN),
     REPLACE_VOTER(Role.ADMIN),
     OVERRIDE_GUARD(Role.ADMIN);
@@ -42,7 +44,8 @@ public enum PeerMethod {
     /** Returns the role that a legacy node presents and requires. See {@link Hello#ACCEPTED}. */
     Role getLegacyRole() {
         return switch (this) {
-            case CREATE_STORE, RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, REPLACE_VOTER, OVERRIDE_GUARD -> Role.ADMIN;
+            case CREATE_STORE, RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, RECORD_STOP, REPLACE_VOTER, OVERRIDE_GUARD ->
+                Role.ADMIN;
             default -> Role.NODE;
         };
     }

@@ -75,7 +75,10 @@ public final class Membership {
     }
 
     List<Set<Integer>> listVoterSets() {
-        RaftConfiguration configuration = division.getRaftConf();
+        return listVoterSets(division.getRaftConf());
+    }
+
+    static List<Set<Integer>> listVoterSets(RaftConfiguration configuration) {
         return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
                 .filter(voters -> !voters.isEmpty())
                 .map(voters -> voters.stream()

@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -75,12 +74,11 @@ public final class PeerMonitor {
 
     /**
      * Polls this shard's voters, one voter of another shard, and the listeners that are not known to have the latest rule
-     * version. Calls {@code listener} after each response.
+     * version. Passes each response to {@code replica}, if one is open.
      */
-    public void startRound(
-            NodeIdentity identity,
-            Supplier<PeerState> ownState,
-            BiConsumer<PollRound, Map<Integer, NodeStatus>> listener) {
+    public void startRound(NodeIdentity identity, Supplier<PeerState> ownState, @Nullable RaftReplica replica) {
+        byte[] pollBody =
+                replica == null ? new byte[0] : replica.getCleanRestart().getPollBody();
         long startNanos = System.nanoTime();
         Map<Integer, LogState> states = new ConcurrentHashMap<>();
         Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
@@ -99,7 +97,10 @@ public final class PeerMonitor {
                 if (round.findConfirmedLeader() != null) {
                     leaderConfirmedNanos = startNanos;
                 }
-                listener.accept(round, statuses);
+                if (replica != null) {
+                    replica.getCleanRestart().recordResponse(state);
+                    replica.onRoundProgress(round, statuses);
+                }
             }
         };
         clock.setVoterIds(listMembers(identity.shard())
@@ -124,7 +125,7 @@ public final class PeerMonitor {
             targets.add(voters.get(ThreadLocalRandom.current().nextInt(voters.size())));
         }
         for (StoreMember target : targets) {
-            Tasks.EXECUTOR.execute(() -> fetchState(target).ifPresent(state -> {
+            Tasks.EXECUTOR.execute(() -> fetchState(target, pollBody).ifPresent(state -> {
                 UUID storeId = state.status().storeId();
                 if (identity.storeId().equals(storeId)) {
                     recordAddress(target, state.status());
@@ -253,14 +254,14 @@ public final class PeerMonitor {
     private void fetchStates(List<StoreMember> members, Map<UUID, PeerState> statesByDiskId) {
         members.stream()
                 .filter(member -> member.id() != options.self().id())
-                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member), Tasks.EXECUTOR))
+                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member, new byte[0]), Tasks.EXECUTOR))
                 .toList()
                 .forEach(response -> response.join().ifPresent(state -> statesByDiskId.put(state.diskId(), state)));
     }
 
-    private Optional<PeerState> fetchState(StoreMember member) {
+    private Optional<PeerState> fetchState(StoreMember member, byte[] pollBody) {
         try {
-            return Optional.of(PeerState.fetch(peers, member));
+            return Optional.of(PeerState.fetch(peers, member, pollBody));
         } catch (TrimfanException e) {
             if (warningLimiter.tryAcquire()) {
                 LOG.warn("Cannot poll node {}: {}", member.id(), e.getMessage());

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param ruleVersion the latest {@link io.trimfan.core.change.ChangeRule#VERSION} that the node can apply, or null for 1
  * @param leaderSilenceMs how long the node's leader has not responded to its polls, or null if it follows none
  * @param creationPending whether the node may start its shard's log, or null from an earlier release
+ * @param witnessReply null unless the poll was from the replica of another voter
  */
 public record PeerState(
         NodeStatus status,
@@ -34,19 +35,23 @@ public record PeerState(
         @Nullable Long clockMillis,
         @Nullable Integer ruleVersion,
         @Nullable Long leaderSilenceMs,
-        @Nullable Boolean creationPending) {
+        @Nullable Boolean creationPending,
+        StopWitness.@Nullable Reply witnessReply) {
     /** The detail in the status of a node that is opening its replica. Earlier releases report the same text. */
     public static final String LOADING_DETAIL = "loading the replica";
 
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
     /** A later release may add keys. */
-    private static final ObjectMapper MAPPER =
-            Json.MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    static final ObjectMapper MAPPER = Json.MAPPER.copy().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     /** Blocks, and throws if {@code member} does not respond. */
     public static PeerState fetch(PeerClient client, StoreMember member) {
-        byte[] json = client.call(member, null, PeerMethod.GET_STATE, new byte[0], POLL_TIMEOUT);
+        return fetch(client, member, new byte[0]);
+    }
+
+    static PeerState fetch(PeerClient client, StoreMember member, byte[] pollBody) {
+        byte[] json = client.call(member, null, PeerMethod.GET_STATE, pollBody, POLL_TIMEOUT);
         return Json.parse(MAPPER, json, PeerState.class, "the state of a store node");
     }
 

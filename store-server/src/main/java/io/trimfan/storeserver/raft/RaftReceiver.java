@@ -1,6 +1,7 @@
 package io.trimfan.storeserver.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -59,7 +60,6 @@ public final class RaftReceiver {
 
     public byte[] handleVoteRequest(byte[] body) throws IOException {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
-        RaftSender.checkVote(guard, request);
         // Ratis discards the vote of a node that reports an empty log. The guard has made that vote safe.
         return requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
     }
@@ -72,6 +72,7 @@ public final class RaftReceiver {
         boolean isListener = false;
         voteLock.lock();
         try {
+            RaftSender.checkVote(guard, request);
             synchronized (division) {
                 isListener = division.getInfo().isListener();
                 if (isListener) {
@@ -111,9 +112,11 @@ public final class RaftReceiver {
 
     public byte[] handleAppend(byte[] body) throws IOException {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
-        checkLeader(request.getLeaderTerm());
         // A retry must not overtake the first attempt, since Ratis acknowledges entries that it has but has not synced.
-        return runExclusively(() -> appendWithinBacklog(request));
+        return runExclusively(() -> {
+            checkLeader(request.getLeaderTerm());
+            return appendWithinBacklog(request);
+        });
     }
 
     /** A follower with a full backlog takes the request as a heartbeat, so that it keeps its leader and counts as responsive. */
@@ -181,8 +184,8 @@ public final class RaftReceiver {
 
     public byte[] handleSnapshotChunk(byte[] body) throws IOException {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
-        checkLeader(request.getLeaderTerm());
         return runExclusively(() -> {
+            checkLeader(request.getLeaderTerm());
             if (division.getStateMachine().getLifeCycleState() != LifeCycle.State.RUNNING) {
                 throw new IOException("the previous snapshot is still loading");
             }
@@ -214,6 +217,19 @@ public final class RaftReceiver {
     public byte[] handleElectionStart(byte[] body) throws IOException {
         return server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body))
                 .toByteArray();
+    }
+
+    /** Returns whether every request that passed the guard before this call has ended. The guard is checked under these locks. */
+    boolean awaitIdle(Duration timeout) {
+        if (!Uninterruptibles.tryAcquireUninterruptibly(writePermit, timeout)) {
+            return false;
+        }
+        writePermit.release();
+        if (!Uninterruptibles.tryLockUninterruptibly(voteLock, timeout)) {
+            return false;
+        }
+        voteLock.unlock();
+        return true;
     }
 
     private byte[] runExclusively(CheckedSupplier<byte[], IOException> handler) throws IOException {

@@ -78,6 +78,7 @@ public final class RaftReplica implements AutoCloseable {
     private final WriteForwarder forwarder;
     private final Membership membership;
     private final SnapshotScheduler snapshots;
+    private final CleanRestart cleanRestart;
     private final LeaderHandover handover;
     private final EntryRelay relay;
     private final Executor evictionExecutor = Tasks.createSingleFlight("evict log segments");
@@ -120,6 +121,7 @@ public final class RaftReplica implements AutoCloseable {
         forwardedEntries = new ForwardedEntries(self.id(), peers, proposals);
         forwarder = new WriteForwarder(division.getInfo(), forwardedEntries, proposals);
         snapshots = new SnapshotScheduler(division, stateMachine, ratis, sender, options.snapshotBytes());
+        cleanRestart = new CleanRestart(self.id(), division, guard, peers);
         handover = new LeaderHandover(division, ratis, sender);
         relay = new EntryRelay(division, membership::listVoterSets, peers, monitor);
     }
@@ -377,8 +379,16 @@ public final class RaftReplica implements AutoCloseable {
         return membership;
     }
 
-    public void resignLeadership() {
+    public CleanRestart getCleanRestart() {
+        return cleanRestart;
+    }
+
+    /** Hands the leadership over, and leaves this node's final position with another voter. Only {@link #close} may follow. */
+    public void prepareStop() {
         handover.transferLeadership("it is stopping");
+        if (failure.get() == null && division.getInfo().isAlive()) {
+            cleanRestart.depositStopRecord(receiver, this::findLogState);
+        }
     }
 
     @Override

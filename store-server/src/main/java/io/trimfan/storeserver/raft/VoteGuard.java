@@ -3,6 +3,7 @@ package io.trimfan.storeserver.raft;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.trimfan.storeserver.raft.StopWitness.StopRecord;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node whose disk may have lost data from breaking the promises that it made before it started. Thread-safe.
@@ -29,13 +31,18 @@ import java.util.TreeSet;
  * <p>A candidate votes for itself, so the rules apply to this node's own requests too. Any complete reading after the
  * start gives valid floors, and the lowest are kept. Otherwise an uncommitted entry that its only holder loses later
  * would block every election. docs/store.md states the cost.
+ *
+ * <p>The position that this node left with a {@link StopWitness} when it last stopped is a valid pair of floors too. The guard
+ * takes it only if the disk has reached it, so an old or empty disk still waits for all voters.
  */
 final class VoteGuard {
     private final int nodeId;
     private final boolean isCreationPending;
     private final Map<Integer, LogState> latestStates = new HashMap<>();
     private Set<Integer> missingVoterIds = Set.of();
+    private @Nullable StopRecord previousStop;
     private boolean open;
+    private boolean sealed;
     private long termFloor;
     private LogPosition entryFloor = LogPosition.NONE;
 
@@ -54,6 +61,13 @@ final class VoteGuard {
      */
     synchronized void recordRound(PollRound round, boolean isOverridden, Set<Integer> expectedLogIds) {
         latestStates.putAll(round.states());
+        LogState ownState = latestStates.get(nodeId);
+        if (previousStop != null
+                && ownState != null
+                && ownState.term() >= previousStop.term()
+                && ownState.lastEntry().compareTo(previousStop.lastEntry()) >= 0) {
+            lowerFloors(previousStop.term(), previousStop.lastEntry());
+        }
         PollRound.Leader leader = round.findConfirmedLeader();
         if (leader != null && !leader.state().collectVoterIds().contains(nodeId)) {
             // A listener has promised nothing, and a former voter's promises passed to its successor. But an old or
@@ -97,6 +111,28 @@ final class VoteGuard {
         }
     }
 
+    /** Takes effect at the next {@link #recordRound}. */
+    synchronized void recordPreviousStop(StopRecord stop) {
+        previousStop = stop;
+    }
+
+    /** Rejects every later vote and leader. */
+    synchronized void seal() {
+        sealed = true;
+    }
+
+    /**
+     * Returns floors for this node's next start, or null if this guard never had any for the promises of earlier starts.
+     *
+     * @param finalState read after {@link #seal} and after the last request that passed this guard
+     */
+    synchronized @Nullable StopRecord createStopRecord(LogState finalState) {
+        return open
+                ? new StopRecord(
+                        Math.max(termFloor, finalState.term()), Comparators.max(entryFloor, finalState.lastEntry()))
+                : null;
+    }
+
     private void lowerFloors(long term, LogPosition entry) {
         termFloor = open ? Math.min(termFloor, term) : term;
         entryFloor = open ? Comparators.min(entryFloor, entry) : entry;
@@ -118,12 +154,12 @@ final class VoteGuard {
     }
 
     synchronized boolean allowsLeader(long leaderTerm) {
-        return open && leaderTerm >= termFloor;
+        return open && !sealed && leaderTerm >= termFloor;
     }
 
     /** A pre-vote binds nobody, and its response is how a candidate learns of a later term. */
     synchronized boolean allowsPreVote(LogPosition candidateLastEntry) {
-        return open && candidateLastEntry.compareTo(entryFloor) >= 0;
+        return open && !sealed && candidateLastEntry.compareTo(entryFloor) >= 0;
     }
 
     synchronized boolean allowsVote(long candidateTerm, LogPosition candidateLastEntry) {

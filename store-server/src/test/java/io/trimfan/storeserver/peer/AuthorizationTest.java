@@ -98,6 +98,7 @@ final class AuthorizationTest {
                                             RELAY_ENTRY,
                                             PROPOSE_BATCHES,
                                             PROBE_SENDER,
+                                            RECORD_STOP,
                                             REPLACE_VOTER,
                                             OVERRIDE_GUARD -> List.of("admin");
                                     default -> List.of("node", "admin");

@@ -1,6 +1,9 @@
 package io.trimfan.storeserver.raft;
 
 import com.google.common.collect.ImmutableList;
+import io.trimfan.storeserver.raft.StopWitness.Deposit;
+import io.trimfan.storeserver.raft.StopWitness.Poll;
+import io.trimfan.storeserver.raft.StopWitness.StopRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,17 +12,20 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A model of Raft on three voters around the real {@link VoteGuard} and {@link PollRound}. Messages are delayed,
- * reordered and lost, any node restarts, and one node's disk reverts to any earlier state.
+ * A model of Raft on three voters around the real {@link VoteGuard}, {@link StopWitness} and {@link PollRound}. Messages are delayed,
+ * reordered and lost, any node crashes or restarts cleanly, and one node's disk reverts to any earlier state.
  */
 final class SimulatedShard {
     private static final ImmutableList<Set<Integer>> VOTER_SETS = ImmutableList.of(Set.of(0, 1, 2));
+    private static final StopWitness.Configuration CONFIGURATION = new StopWitness.Configuration(0, VOTER_SETS);
 
     /** A broken safety property. */
     static final class Violation extends RuntimeException {
@@ -32,8 +38,14 @@ final class SimulatedShard {
     enum Rule {
         VOTE,
         CANDIDACY,
-        LEADER
+        LEADER,
+        /** A stopping node leaves its record with one voter only. */
+        SINGLE_WITNESS,
+        /** Every poll of a new incarnation reaches the witness, which voids the earlier record. */
+        CLAIM
     }
+
+    private record PollResponse(LogState state, StopWitness.@Nullable Reply reply) {}
 
     private record Entry(long term, int value) {}
 
@@ -45,14 +57,18 @@ final class SimulatedShard {
 
     private final Random random;
     private final Set<Rule> rules;
+    private final boolean hasCleanStops;
     private final List<Node> nodes = IntStream.range(0, 3).mapToObj(Node::new).toList();
     private final List<Runnable> messages = new ArrayList<>();
     private final List<Disk> oldDisks = new ArrayList<>(List.of(new Disk(0, -1, List.of())));
     private final NavigableMap<Long, List<Entry>> logsAtElection = new TreeMap<>();
     private List<Entry> committed = List.of();
     private int lastValue;
+    private long lastIncarnation;
+    private int earlyOpeningCount;
 
-    SimulatedShard(long seed, Set<Rule> rules) {
+    SimulatedShard(long seed, Set<Rule> rules, boolean hasCleanStops) {
+        this.hasCleanStops = hasCleanStops;
         random = new Random(seed);
         this.rules = rules;
     }
@@ -65,6 +81,13 @@ final class SimulatedShard {
                 case 2, 3, 4 -> node.appendEntry();
                 case 5, 6 -> node.pollVoters();
                 case 7 -> {
+                    if (hasCleanStops && random.nextBoolean()) {
+                        if (node.id == 0) {
+                            oldDisks.add(node.disk);
+                        }
+                        node.restartCleanly();
+                        continue;
+                    }
                     if (node.id == 0) {
                         oldDisks.add(node.disk);
                         node.disk = oldDisks.get(random.nextInt(oldDisks.size()));
@@ -101,6 +124,11 @@ final class SimulatedShard {
         return committed.size() > committedCount;
     }
 
+    /** Returns how often a guard has opened without a response from both other voters. */
+    int getEarlyOpeningCount() {
+        return earlyOpeningCount;
+    }
+
     private void deliverMessages() {
         while (!messages.isEmpty()) {
             messages.removeFirst().run();
@@ -121,6 +149,14 @@ final class SimulatedShard {
         private final int id;
         private Disk disk = new Disk(0, -1, List.of());
         private VoteGuard guard;
+        private StopWitness witness = new StopWitness();
+        private UUID incarnationId = new UUID(0, 0);
+        private final Map<Integer, UUID> tokensByNodeId = new TreeMap<>();
+        private int lastResponderId;
+
+        /** The record of the last incarnation that could make promises, or null if it left none. */
+        private @Nullable StopRecord expectedStop;
+
         private long leaderTerm = -1;
         private int commitCount;
 
@@ -129,7 +165,33 @@ final class SimulatedShard {
             guard = new VoteGuard(id, true, true);
         }
 
+        void restartCleanly() {
+            guard.seal();
+            StopRecord stop = leaderTerm == disk.term ? null : guard.createStopRecord(getState());
+            tokensByNodeId.forEach((witnessId, token) -> {
+                if (stop != null && (witnessId == lastResponderId || !rules.contains(Rule.SINGLE_WITNESS))) {
+                    Runnable deposit = () -> {
+                        var _ = nodes.get(witnessId)
+                                .witness
+                                .handleDeposit(new Deposit(id, token, VOTER_SETS, stop), CONFIGURATION);
+                    };
+                    // A call that times out may still arrive.
+                    if (random.nextInt(4) == 0) {
+                        messages.add(deposit);
+                    } else {
+                        deposit.run();
+                    }
+                }
+            });
+            restartProcess();
+            expectedStop = stop == null ? expectedStop : stop;
+        }
+
         void restartProcess() {
+            expectedStop = guard.isOpen() ? null : expectedStop;
+            witness = new StopWitness();
+            incarnationId = new UUID(0, ++lastIncarnation);
+            tokensByNodeId.clear();
             guard = new VoteGuard(id, true, true);
             leaderTerm = -1;
             pollVoters();
@@ -164,10 +226,26 @@ final class SimulatedShard {
         void pollVoters() {
             int committedCount = committed.size();
             Map<Integer, LogState> states = new HashMap<>(Map.of(id, getState()));
-            callOthers(Node::getState, (other, state) -> {
+            Poll poll = new Poll(id, incarnationId);
+            boolean claims = rules.contains(Rule.CLAIM) || random.nextBoolean();
+            callOthers(other -> other.handlePoll(claims ? poll : new Poll(null, null)), (other, response) -> {
+                LogState state = response.state;
                 states.put(other.id, state);
+                if (response.reply != null) {
+                    tokensByNodeId.put(other.id, response.reply.token());
+                    lastResponderId = other.id;
+                    if (response.reply.previousStop() != null) {
+                        checkProperty(
+                                response.reply.previousStop().equals(expectedStop), "a stop record is outdated");
+                        guard.recordPreviousStop(response.reply.previousStop());
+                    }
+                }
+                boolean wasOpen = guard.isOpen();
                 PollRound round = new PollRound(0, states);
                 guard.recordRound(round, false, Set.of());
+                if (!wasOpen && guard.isOpen() && !guard.getMissingVoterIds().isEmpty()) {
+                    earlyOpeningCount++;
+                }
                 PollRound.Leader leader = round.findConfirmedLeader();
                 checkProperty(leader == null || leader.commitIndex() + 1 >= committedCount, "a proof misses a commit");
                 if (random.nextInt(4) == 0) {
@@ -175,6 +253,10 @@ final class SimulatedShard {
                     raiseTerm(state.term());
                 }
             });
+        }
+
+        PollResponse handlePoll(Poll poll) {
+            return new PollResponse(getState(), witness.handlePoll(poll, CONFIGURATION));
         }
 
         void raiseTerm(long term) {

@@ -22,10 +22,46 @@ final class VoteGuardTest {
     @Test
     void oneOldDiskBreaksNoPromiseAndBlocksNoRecovery() {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            SimulatedShard shard = new SimulatedShard(seed, EnumSet.allOf(Rule.class));
+            SimulatedShard shard = new SimulatedShard(seed, EnumSet.allOf(Rule.class), false);
             shard.runFaults(STEP_COUNT);
             assertThat(shard.tryCommit()).as("seed=%d", seed).isTrue();
         }
+    }
+
+    @Test
+    void cleanRestartsOpenGuardsEarlyAndBreakNoPromise() {
+        int earlyOpeningCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            SimulatedShard shard = new SimulatedShard(seed, EnumSet.allOf(Rule.class), true);
+            shard.runFaults(STEP_COUNT);
+            assertThat(shard.tryCommit()).as("seed=%d", seed).isTrue();
+            earlyOpeningCount += shard.getEarlyOpeningCount();
+        }
+        assertThat(earlyOpeningCount).isGreaterThan(SEED_COUNT / 10);
+    }
+
+    @Test
+    void stopRecordOpensTheGuardOnlyIfTheDiskHasReachedIt() {
+        LogPosition lastEntry = new LogPosition(4, 90);
+        VoteGuard guard = new VoteGuard(1, true, false);
+        guard.recordPreviousStop(new StopWitness.StopRecord(4, lastEntry));
+        LogState current = createState(lastEntry, 1, 2, 3);
+
+        for (LogState ownState : List.of(
+                EMPTY_STATE,
+                createState(new LogPosition(4, 89), 1, 2, 3),
+                new LogState(3, lastEntry, false, null, null, current.voterSets()))) {
+            guard.recordRound(new PollRound(0, Map.of(1, ownState, 2, current)), false, Set.of());
+            assertThat(guard.isOpen()).isFalse();
+            assertThat(guard.createStopRecord(ownState)).isNull();
+        }
+        guard.recordRound(new PollRound(0, Map.of(1, current, 2, current)), false, Set.of());
+
+        assertThat(guard.allowsVote(4, lastEntry)).isFalse();
+        assertThat(guard.allowsVote(5, lastEntry)).isTrue();
+        guard.seal();
+        assertThat(guard.allowsVote(5, lastEntry)).isFalse();
+        assertThat(guard.allowsLeader(5)).isFalse();
     }
 
     @ParameterizedTest
@@ -33,8 +69,9 @@ final class VoteGuardTest {
     void eachRuleIsNeeded(Rule skippedRule) {
         Set<Rule> rules = EnumSet.complementOf(EnumSet.of(skippedRule));
 
+        boolean hasCleanStops = skippedRule == Rule.SINGLE_WITNESS || skippedRule == Rule.CLAIM;
         assertThatThrownBy(() -> IntStream.range(0, SEED_COUNT)
-                        .forEach(seed -> new SimulatedShard(seed, rules).runFaults(STEP_COUNT)))
+                        .forEach(seed -> new SimulatedShard(seed, rules, hasCleanStops).runFaults(STEP_COUNT)))
                 .isInstanceOf(SimulatedShard.Violation.class);
     }
 

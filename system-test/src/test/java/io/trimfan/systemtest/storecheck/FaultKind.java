@@ -36,7 +36,8 @@ enum FaultKind {
     RANDOM_STEPS(10),
     INBOUND_CUT(4),
     WRONG_CLOCK(4),
-    SLOW_CATCH_UP(3);
+    SLOW_CATCH_UP(3),
+    RESTART_BESIDE_LOST_VOTER(4);
 
     private final int weight;
 
@@ -84,6 +85,7 @@ enum FaultKind {
             case RANDOM_STEPS -> RandomSteps.runSteps(context);
             case INBOUND_CUT -> NetworkFaults.dropInboundConnections(context);
             case SLOW_CATCH_UP -> DiskFaults.catchUpSlowly(context);
+            case RESTART_BESIDE_LOST_VOTER -> ProcessFaults.restartBesideLostVoter(context);
             case WRONG_CLOCK -> ProcessFaults.leadWithWrongClock(context);
         }
     }

@@ -30,6 +30,36 @@ final class ProcessFaults {
         });
     }
 
+    /** While one voter is down, another restarts cleanly and must vote. It then restarts with its disk from before, and must not. */
+    static void restartBesideLostVoter(FaultContext context) {
+        StoreNode lost = context.drawElement(context.listVotersExcept());
+        StoreNode restarted = context.drawElement(context.listVotersExcept(lost));
+        boolean isKilled = context.random().nextBoolean();
+        context.injectFault(Severity.SHARD, "%s is down, %s restarts".formatted(lost, restarted), () -> {
+            lost.process().kill();
+            context.sleepBetween(4, 5);
+            restarted.process().terminate();
+            restarted.disk().saveCopy();
+            restarted.process().start();
+            if (!Threads.waitUntil(() -> restarted.readStatus().path("writable").asBoolean(), Duration.ofSeconds(60))) {
+                throw new IllegalStateException(restarted + " is not writable 60 s after a clean restart");
+            }
+            context.sleepBetween(1, 2);
+            if (isKilled) {
+                restarted.process().kill();
+            } else {
+                restarted.process().terminate();
+            }
+            restarted.disk().restoreCopy(restarted.disk());
+            restarted.process().start();
+            restarted.process().waitForEndpoint("/status");
+            context.sleepBetween(3, 4);
+            if (restarted.readStatus().path("voting").asBoolean()) {
+                throw new IllegalStateException(restarted + " votes with an old disk while " + lost + " is down");
+            }
+        });
+    }
+
     /** Kills every replica of the shard. One voter may return with an old disk. */
     static void killShard(FaultContext context) {
         StoreNode voter = context.drawElement(context.listVotersExcept());
