@@ -44,3 +44,18 @@ and then takes it as a heartbeat (`ApplyBacklog`). Refusing it would not do: a j
 A new leader has purged its own log as usual, so an election during the catch-up can cost another snapshot.
 
 ## Measurements
+
+Each line is one run, with all nodes, the root and the client on the same 3 cores of a busy machine, and one disk. The client overwrites random rows of 1.2 kB through a root,
+in calls of 250 rows, and `tc` limits the link to the new node.
+
+| Shard | Writes | Link | Build | Result |
+| --- | --- | --- | --- | --- |
+| 200 MB, three voters, snapshots every 32 MB | 4 MB/s | 8 MB/s | 6331c605 | 3 snapshots, and still behind after 181 s |
+| | | | New | 1 snapshot, caught up in 82 s |
+| 5 GB, one voter and a joining listener | 20,000 rows/s offered, 17,700 on average | 125 MB/s | 6331c605 | 2 snapshots, and still behind after 300 s, with its next entries purged again |
+| | 18,500 on average | | New, without `ApplyBacklog` | 1 snapshot, then `OutOfMemoryError` |
+| | 16,500 on average | | New | 1 snapshot, installed after 137 s, and caught up in 333 s |
+
+Three voters of 5 GB did not fit the disk space or the cores. The last run had 18,400 rows/s until the installation and about 15,200 during the replay, when both nodes
+applied entries on the same cores. Its leader had 7.0 GB on disk before the join and 15.1 GB at the peak, of which the log was 3.2 GB. Most of the rest is the pinned snapshot's files, which compaction
+had replaced. The old build also peaked at 15.0 GB. Calls took 49 ms at the median and 176 ms at p99, against 41 and 186 ms. One call failed, either during the initial load or later, and left no log line.
