@@ -256,6 +256,7 @@ final class DiskFaultTest {
                 PeerClient peers = new PeerClient(Credentials.NONE);
                 ReplicaSupervisor supervisor = new ReplicaSupervisor(
                         options, data, freeBytes::get, System::currentTimeMillis, peers, events)) {
+            data.createStore(List.of(data.getDiskId()));
             supervisor.start();
             await().atMost(TestStore.TIMEOUT)
                     .until(() -> supervisor.getStatus().detail().startsWith("the disk has 0 free bytes"));

@@ -235,8 +235,7 @@ final class SimulatedShard {
                     tokensByNodeId.put(other.id, response.reply.token());
                     lastResponderId = other.id;
                     if (response.reply.previousStop() != null) {
-                        checkProperty(
-                                response.reply.previousStop().equals(expectedStop), "a stop record is outdated");
+                        checkProperty(response.reply.previousStop().equals(expectedStop), "a stop record is outdated");
                         guard.recordPreviousStop(response.reply.previousStop());
                     }
                 }
