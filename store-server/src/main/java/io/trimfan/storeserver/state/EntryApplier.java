@@ -285,7 +285,8 @@ final class EntryApplier {
             StoredEntity entity,
             List<RowTransition> changedEntities) {
         expiryIndex.recordChange(transaction, change, previous, entity);
-        if (entity.mayReadDifferently(previous)) {
+        // Replicas of all releases must have the same history, or a root that changes replicas sees a gap in its feed.
+        if (ruleVersion >= 4 ? entity.mayReadDifferently(previous) : !Arrays.equals(previous.row(), entity.row())) {
             changedEntities.add(rule.describeTransition(new EntityKey(change.scope(), change.id()), previous, entity));
         }
     }

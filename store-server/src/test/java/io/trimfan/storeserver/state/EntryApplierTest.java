@@ -220,6 +220,20 @@ final class EntryApplierTest {
         assertThat(readRevision(7)).isEqualTo(300);
     }
 
+    @Test
+    void deletionOfAnAbsentEntityEntersTheHistoryOnlyFromRuleVersion4() {
+        for (int ruleVersion : new int[] {3, 4}) {
+            ChangeBatch batch =
+                    createBatch(UUID.randomUUID(), 0, 0, EntityChange.ofDeletion(Scope.CANDIDATE, ruleVersion, 1000));
+            var _ = applier.applyEntry(
+                    TermIndex.valueOf(1, ++lastIndex), new LogEntry(ruleVersion, 1000, List.of(batch)));
+        }
+
+        assertThat(readPage(0, 100).entities().decode())
+                .extracting(transition -> transition.key().id())
+                .containsExactly(4L);
+    }
+
     private ShardReplica.Rows readRows(long... ids) {
         Scope[] scopes = new Scope[ids.length];
         Arrays.fill(scopes, Scope.CANDIDATE);
