@@ -60,7 +60,7 @@ public final class ResidentEncoder {
 
     /** Whether {@code signature} has a candidate feature that is not among {@code inline}. */
     public boolean readsStoredFeatures(Signature signature, InlineFeatures inline) {
-        return trimmers.getValue(StoredFeatures.of(signature, inline)).getMinRowBitCount() > 0;
+        return trimmers.getValue(StoredFeatures.of(signature, inline)).hasFeatures();
     }
 
     /** Whether the ordinals of {@code rowCount} rows, and the padding of the inline ones, are smaller than the values that they save. */

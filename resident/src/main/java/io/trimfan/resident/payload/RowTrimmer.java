@@ -43,6 +43,10 @@ final class RowTrimmer {
         minRowBitCount = ResidentFormat.computeMinRowBitCount(signature);
     }
 
+    boolean hasFeatures() {
+        return !groups.isEmpty();
+    }
+
     /** Returns how much larger an inline row is than its share of a plain payload. */
     int getPaddingBitCount() {
         return paddingBitCount;
