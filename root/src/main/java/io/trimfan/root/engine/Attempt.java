@@ -38,6 +38,7 @@ final class Attempt implements AttemptListener {
     private final Listener listener;
     private FrameSender.@Nullable SentFrame frame;
     private boolean pending = true;
+    private boolean lackedRows;
 
     Attempt(
             CallContext context,
@@ -108,6 +109,11 @@ final class Attempt implements AttemptListener {
         return pending;
     }
 
+    /** Whether the leaf has rejected a resident frame, so that it could still score a plain one. */
+    boolean hasLackedRows() {
+        return lackedRows;
+    }
+
     /** Requires that the frame has been sent. */
     FrameSender.SentFrame getFrame() {
         return requireNonNull(frame);
@@ -130,6 +136,7 @@ final class Attempt implements AttemptListener {
 
     @Override
     public void onRowsUnavailable() {
+        lackedRows = form == FrameForm.RESIDENT;
         finish();
         listener.onRowsUnavailable(this);
     }

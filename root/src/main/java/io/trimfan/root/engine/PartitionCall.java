@@ -213,10 +213,12 @@ final class PartitionCall implements Attempt.Listener {
         }
         long nowNanos = context.getNanoTime();
         LeafConnection other = findConnection(nowNanos);
-        if (other != null && !other.isEjected(nowNanos) && target.hasUserVersion(other)) {
+        if (other != null
+                && !other.equals(attempt.getConnection())
+                && !other.isEjected(nowNanos)
+                && target.hasUserVersion(other)) {
             startAttempt(other, AttemptKind.FAILOVER);
-        } else if (attempt.getForm() == FrameForm.RESIDENT
-                && attempt.getConnection().getAnnouncement() != null) {
+        } else if (attempt.hasLackedRows() && attempt.getConnection().getAnnouncement() != null) {
             // The connection now counts as lacking rows, so this frame is plain.
             startAttempt(attempt.getConnection(), AttemptKind.RESEND, attempt.getTarget(), false);
         } else {
@@ -327,7 +329,7 @@ final class PartitionCall implements Attempt.Listener {
             return attempts.isEmpty() && connection.getPendingCount() == 0 && target.hasUserVersion(connection);
         }
         for (Attempt attempt : attempts) {
-            if (attempt.getConnection().equals(connection)) {
+            if (attempt.getConnection().equals(connection) && !attempt.hasLackedRows()) {
                 return false;
             }
         }
