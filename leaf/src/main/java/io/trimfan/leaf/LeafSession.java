@@ -103,7 +103,12 @@ public final class LeafSession implements LinkListener {
         }
         switch (message) {
             case ScoreRequest request -> handleRequest(request, frameLength, state);
-            case Message.Demand demand -> rows.getBudget().recordResidentRows(demand.rowCount());
+            case Message.Demand demand -> {
+                LoadedModel model = state.activeModel();
+                if (model != null) {
+                    rows.getBudget().recordDemand(model.getSignature(), demand.rowCount());
+                }
+            }
             case Message.ObsoleteRequest request -> getLink().send(new Message.ObsoleteAnswer(request.requestId()));
             case Ping ping -> {
                 queueDelay.recordFrame(ping.sentNanos(), getNanoTime());

@@ -46,7 +46,6 @@ public final class RowAssembler {
         ResidentDecoder.Scored scored = decoder.decodePayload(signature, tables, payload, rowCount, scorer);
         if (scored != null) {
             reusedRows.increment(scored.residentRowCount());
-            budget.recordResidentRows(scored.residentRowCount());
         }
         return scored;
     }

@@ -29,6 +29,7 @@ final class CheckedTable implements RowListener {
     long batchCount;
     long byteCount;
     long backlogBytes = -1;
+    long skippedBytes;
 
     private final SimulatedStore store;
     private Signature features;
@@ -95,7 +96,8 @@ final class CheckedTable implements RowListener {
     }
 
     @Override
-    public void onBacklog(long count) {
+    public void onBacklog(long count, long changeCount) {
+        skippedBytes += changeCount;
         backlogBytes = count;
     }
 

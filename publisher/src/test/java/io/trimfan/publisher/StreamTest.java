@@ -95,6 +95,8 @@ final class StreamTest {
         cluster.checkConvergence(1_000);
         assertThat(table.rowCount - ENTITY_COUNT).isBetween(100L, 300L);
         assertThat(table.backlogBytes).isCloseTo(table.byteCount - byteCount, withinPercentage(25));
+        assertThat(table.skippedBytes)
+                .isCloseTo(1000 * table.backlogBytes / (table.rowCount - ENTITY_COUNT), withinPercentage(25));
     }
 
     @Test

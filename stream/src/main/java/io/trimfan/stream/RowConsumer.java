@@ -72,7 +72,7 @@ final class RowConsumer implements StreamConsumer {
             }
             case BACKLOG -> {
                 if (paused) {
-                    listener.onBacklog(reader.readVarint());
+                    listener.onBacklog(reader.readVarint(), reader.readVarint());
                 }
             }
             default -> throw new ProtocolException("unexpected stream frame %s for a table", kind);

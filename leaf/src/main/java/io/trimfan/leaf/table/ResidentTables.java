@@ -41,7 +41,6 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     /** The tables of one signature. */
     private static final class Version {
         final Signature features;
-        final double rowBytes;
         List<StreamedTable> tables = List.of();
         long connectedNanos;
 
@@ -52,7 +51,6 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
         Version(Signature signature) {
             features = ResidentFormat.selectCandidateFeatures(signature);
-            rowBytes = (double) ResidentFormat.computeMinRowBitCount(features) / Byte.SIZE - Integer.BYTES;
         }
 
         boolean isLoaded() {
@@ -139,6 +137,11 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     }
 
     @Override
+    public void onSkippedChanges(long byteCount) {
+        budget.recordSkippedChanges(byteCount);
+    }
+
+    @Override
     public void onChange() {
         scheduler.execute(this::updateTables);
     }
@@ -157,13 +160,9 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private void runTick() {
         scheduler.schedule(TICK_NANOS, this::runTick);
-        double rowBytes = versions.values().stream()
-                .mapToDouble(version -> version.rowBytes)
-                .min()
-                .orElse(0);
         long backlogBytes =
                 tables.stream().mapToLong(StreamedTable::getBacklogBytes).sum();
-        paused = !budget.updateBalance(rowBytes, backlogBytes, scheduler.getNanoTime());
+        paused = !budget.updateBalance(backlogBytes, scheduler.getNanoTime());
         tables.forEach(table -> table.setPaused(paused));
         updateTables();
     }

@@ -17,6 +17,9 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
         /** {@code isLoad} is whether the bytes belong to the table's one load, and {@code isCatchUp} whether they follow a pause. */
         void onBytes(int byteCount, boolean isLoad, boolean isCatchUp);
 
+        /** A running stream would have brought {@code byteCount} bytes. */
+        void onSkippedChanges(long byteCount);
+
         /** The table has loaded, caught up or failed. It is called from the subscription. */
         void onChange();
     }
@@ -126,7 +129,8 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
     }
 
     @Override
-    public void onBacklog(long byteCount) {
+    public void onBacklog(long byteCount, long changeByteCount) {
+        listener.onSkippedChanges(changeByteCount);
         backlogBytes = byteCount;
     }
 

@@ -2,16 +2,25 @@ package io.trimfan.leaf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.feature.Feature;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.core.feature.ValueType;
+import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leaf of the main job: 900 rows and 250 kB per frame, and a stream of 500 kB per second. */
 class StreamBudgetTest {
     private static final int TICKS_PER_SECOND = 4;
     private static final int ROW_COUNT = 900;
-    private static final int ROW_BYTES = 200;
+    /** Naming a row saves at least 200 bytes. */
+    private static final Signature SIGNATURE = Signature.of(
+            List.of(Feature.of("vector", Scope.CANDIDATE, ValueType.INT32).withDimension(51)));
+
     private static final int REQUIRED_BYTES = 250_000;
     private static final int RESIDENT_FRAME_BYTES = 21_000;
     private static final int STREAM_BYTES_PER_TICK = 125_000;
@@ -37,9 +46,10 @@ class StreamBudgetTest {
         }
     }
 
-    @Test
-    void burstsDoNotBuyTheStreamOnCreditAgainAndAgain() {
-        runTraffic(3_600, second -> second % 60 == 0 ? 30 : 0);
+    @ParameterizedTest
+    @CsvSource({"60, 30", "30, 10", "60, 60", "120, 100", "600, 300"})
+    void burstsDoNotBuyTheStreamOnCreditAgainAndAgain(int intervalSeconds, int frameCount) {
+        runTraffic(60 * intervalSeconds, second -> second % intervalSeconds == 0 ? frameCount : 0);
         assertThat(receivedBytes / requiredBytes).isLessThan(1.1);
     }
 
@@ -77,7 +87,7 @@ class StreamBudgetTest {
                     dueFrameCount--) {
                 int frameBytes = running ? RESIDENT_FRAME_BYTES : REQUIRED_BYTES + 63;
                 budget.recordFrame(frameBytes, REQUIRED_BYTES);
-                budget.recordResidentRows(ROW_COUNT);
+                budget.recordDemand(SIGNATURE, running ? 0 : ROW_COUNT);
                 receivedBytes += frameBytes;
                 requiredBytes += REQUIRED_BYTES;
                 plainFrameCount += running ? 0 : 1;
@@ -89,8 +99,9 @@ class StreamBudgetTest {
                 backlogBytes = 0;
             } else {
                 backlogBytes += STREAM_BYTES_PER_TICK;
+                budget.recordSkippedChanges(STREAM_BYTES_PER_TICK);
             }
-            running = budget.updateBalance(ROW_BYTES, backlogBytes, ++tickCount * 1_000_000_000L / TICKS_PER_SECOND);
+            running = budget.updateBalance(backlogBytes, ++tickCount * 1_000_000_000L / TICKS_PER_SECOND);
         }
     }
 }

@@ -307,6 +307,6 @@ public final class PublisherMeasurement implements Callable<Integer> {
         }
 
         @Override
-        public void onBacklog(long count) {}
+        public void onBacklog(long count, long changeCount) {}
     }
 }

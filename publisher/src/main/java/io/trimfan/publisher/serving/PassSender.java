@@ -38,6 +38,7 @@ final class PassSender implements FrameSink {
     private final BitSet forkedOrdinals;
     private final WireWriter frame = new WireWriter();
     private @Nullable BacklogEstimator backlogEstimator;
+    private int previousBatch;
     private Position position;
 
     /** Null between passes. */
@@ -57,6 +58,7 @@ final class PassSender implements FrameSink {
         this.request = request;
         this.sentBytes = sentBytes;
         position = request.position();
+        previousBatch = table.getBatch();
         forkedOrdinals = request.forkedOrdinals();
         isRepairing = !forkedOrdinals.isEmpty();
         paused = request.paused();
@@ -91,12 +93,15 @@ final class PassSender implements FrameSink {
 
     /** Runs after each of the table's batches. */
     void handleBatch() {
+        Position previous = Position.ofBatch(previousBatch);
+        previousBatch = table.getBatch();
         if (paused && !closed && unacknowledgedBytes < WINDOW_BYTES) {
             if (backlogEstimator == null) {
                 backlogEstimator = new BacklogEstimator(table, request.features());
             }
             long byteCount = backlogEstimator.estimateBytes(position, forkedOrdinals);
-            sendFrame(FrameKind.BACKLOG, frame.writeVarint(byteCount));
+            long changeByteCount = backlogEstimator.estimateBytes(previous, new BitSet());
+            sendFrame(FrameKind.BACKLOG, frame.writeVarint(byteCount).writeVarint(changeByteCount));
         }
         sendBlocks();
     }

@@ -25,7 +25,7 @@ public enum FrameKind {
     ACKNOWLEDGEMENT(9),
     /** {@link Progress}. */
     PROGRESS(10),
-    /** The estimated bytes that a paused subscription lacks. */
+    /** The estimated bytes that a paused subscription lacks, and those of the changes since the previous such frame. */
     BACKLOG(11),
     /** See {@link ShapeCodec}. */
     SHAPE(12),
