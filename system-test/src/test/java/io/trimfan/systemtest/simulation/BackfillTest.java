@@ -17,14 +17,23 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What writes cost a warm cluster. Every score is checked against the values of the revision that its response names. */
+/** What writes cost a warm cluster, with plain frames and with resident ones. Every score is checked against the values of the revision that its response names. */
 @ExtendWith(QuietLogs.class)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class BackfillTest {
     private static final int CANDIDATE_COUNT = 100;
 
+    @Parameter
+    private boolean usesResidentRows;
+
     @AutoClose
-    private final ReuseFixture fixture = new ReuseFixture(1, CANDIDATE_COUNT, ReuseFixture.LARGE_CACHE_BYTES);
+    private final CandidateFixture fixture =
+            new CandidateFixture(1, CANDIDATE_COUNT, CandidateFixture.LARGE_CACHE_BYTES);
 
     private final SimulatedCluster cluster = fixture.cluster;
     private final FeatureGroup group =
@@ -34,6 +43,9 @@ class BackfillTest {
     void warmUpCluster() {
         fixture.enableChangeFeed();
         fixture.deployVersions(feature -> !feature.group().equals(group.name()));
+        if (usesResidentRows) {
+            cluster.enableResidentRows();
+        }
         cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
         runCompleteTraffic(5000);
     }
@@ -114,6 +126,7 @@ class BackfillTest {
         assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
     }
 
+    /** A publisher has the group, so with resident rows even that partition scores. */
     @Test
     void readerOfASkippedGroupFailsOnlyItsOwnPartitionWhileTheStoreIsDown() {
         cluster.store.backfillGroup(group);
@@ -128,7 +141,8 @@ class BackfillTest {
             assertThat(result.results())
                     .allSatisfy(partition -> assertThat(partition.unscored().isEmpty())
                             .as("whether %s scored every candidate", partition.partition())
-                            .isEqualTo(!partition.partition().equals("p2")));
+                            .isEqualTo(
+                                    usesResidentRows || !partition.partition().equals("p2")));
         });
     }
 

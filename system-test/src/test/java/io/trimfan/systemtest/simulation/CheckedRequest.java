@@ -3,6 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.ColdStartRow;
 import io.trimfan.core.column.RandomValues;
@@ -14,6 +15,7 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.snapshot.Unscored;
+import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
@@ -118,11 +120,17 @@ final class CheckedRequest {
             assertThat(partition.leafId()).startsWith(partition.partition() + "-");
             assertThat(partition.model())
                     .isEqualTo(cluster.registry.getState().topology().findModel(partition.partition()));
-            checkScores(partition, result.snapshot());
+            checkScores(partition, result);
         }
         for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
             Map<String, FeatureValue> expectedValues = collectValues(result.snapshot(), index);
-            assertThat(result.snapshot().toValues(index)).isEqualTo(expectedValues);
+            // The inputs show a retired feature that its write has omitted as null.
+            Catalog catalog = cluster.registry.getState().catalog();
+            assertThat(Maps.filterEntries(
+                            result.snapshot().toValues(index),
+                            entry -> !entry.getValue().isNull()
+                                    || catalog.findFeature(entry.getKey()).nullable()))
+                    .containsExactlyInAnyOrderEntriesOf(expectedValues);
         }
     }
 
@@ -151,13 +159,27 @@ final class CheckedRequest {
                 + (feature.isVariableLength() && !value.isNull() ? Integer.BYTES : 0);
     }
 
-    private void checkScores(PartitionResult partition, FeatureSnapshot snapshot) {
+    /** A resident row whose fetch has failed is unscored in a plain frame, and scored in a resident one. */
+    private boolean lacksResidentValues(PartitionResult partition, ScoreResult result, int index) {
+        return cluster.store.hasFailedFetch
+                && result.timeline().fetchError() != null
+                && !result.snapshot().candidates().hasValues(index)
+                && partition.unscored().stream()
+                        .anyMatch(unscored ->
+                                unscored.index() == index && unscored.reason() == UnscoredReason.FETCH_FAILED);
+    }
+
+    private void checkScores(PartitionResult partition, ScoreResult result) {
+        FeatureSnapshot snapshot = result.snapshot();
         Model model = cluster.registry.getArtifact(new ModelVersion(partition.model(), partition.version()));
         float[] expectedScores = new float[query.candidateIds().length];
         List<Integer> expectedUnscored = new ArrayList<>();
         for (int index = 0; index < expectedScores.length; index++) {
             Map<String, FeatureValue> values = collectValues(snapshot, index);
-            if (model.getSignature().getFeatures().stream().allMatch(feature -> values.containsKey(feature.name()))) {
+            if (!snapshot.candidates().deletedIndexes().get(index)
+                    && !lacksResidentValues(partition, result, index)
+                    && model.getSignature().getFeatures().stream()
+                            .allMatch(feature -> values.containsKey(feature.name()))) {
                 expectedScores[index] = ReferenceScorer.scoreRow(model, values);
             } else {
                 expectedScores[index] = Float.NaN;
@@ -171,7 +193,8 @@ final class CheckedRequest {
 
     private Map<String, FeatureValue> collectValues(FeatureSnapshot snapshot, int index) {
         Map<String, FeatureValue> values = new HashMap<>();
-        if (!snapshot.candidates().failedIndexes().get(index)) {
+        if (!snapshot.candidates().failedIndexes().get(index)
+                && !snapshot.candidates().deletedIndexes().get(index)) {
             coldStartRows.forEach(row -> values.putAll(row.values()));
         }
         values.putAll(

@@ -11,17 +11,24 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Leaves fail while rows change, and the root lacks the values of most rows. See journal/unlanded/leaf-loss.md. */
+/** Leaves fail while rows change, with plain frames and with resident ones. See journal/unlanded/leaf-loss.md. */
 @ExtendWith(QuietLogs.class)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class LeafLossTest {
     private static final int REQUESTS_PER_SECOND = 600;
     private static final int UPDATE_INTERVAL_MILLIS = 50;
 
+    @Parameter
+    private boolean usesResidentRows;
+
     @AutoClose
-    private final ReuseFixture fixture = new ReuseFixture(1, 300, ReuseFixture.SMALL_ROOT_CACHE_BYTES);
+    private final CandidateFixture fixture = new CandidateFixture(1, 300, CandidateFixture.SMALL_ROOT_CACHE_BYTES);
 
     private final SimulatedCluster cluster = fixture.cluster;
     private final OpenLoopClient client = new OpenLoopClient(cluster);
@@ -96,12 +103,17 @@ class LeafLossTest {
                 new TreeSet<>(cluster.registry.getState().deployments().keySet())) {
             cluster.registry.startCanary(model, cluster.registry.publishVersion(model, _ -> true), 100);
         }
+        if (usesResidentRows) {
+            cluster.enableResidentRows();
+            cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
+        }
         cluster.forEachProcess(process -> process.sendDelayMillis = 3);
         fixture.enableChangeFeed();
         cluster.events.advanceMillis(1000);
         scheduleUpdates();
         client.offerLoad(REQUESTS_PER_SECOND / 3, 3);
         outcomeBeforeFault = client.offerLoad(REQUESTS_PER_SECOND, 1);
+        assertThat(cluster.sumRootCounters("trimfan.root.resident.replies") > 0).isEqualTo(usesResidentRows);
     }
 
     private void scheduleUpdates() {

@@ -12,6 +12,7 @@ import io.trimfan.core.canary.Analysis;
 import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -38,6 +39,8 @@ import io.trimfan.root.fetch.IndexUpdater;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.stream.IndexListener;
+import io.trimfan.stream.RowListener;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.StreamClient;
 import io.trimfan.transport.Connector;
@@ -54,6 +57,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -72,7 +76,7 @@ final class SimulatedCluster implements AutoCloseable {
             LeafMetrics metrics,
             MeterRegistry meters) {}
 
-    record Publisher(SimulatedProcess process, PublisherEngine engine) {}
+    record Publisher(SimulatedProcess process, PublisherEngine engine, MeterRegistry meters) {}
 
     final EventQueue events = new EventQueue();
     final RandomGenerator random;
@@ -102,6 +106,12 @@ final class SimulatedCluster implements AutoCloseable {
     Function<Duration, CheckedRequest> requestFactory = timeout -> new CheckedRequest(this, timeout);
     /** Receives each checked result. */
     BiConsumer<CheckedRequest, ScoreResult> resultObserver = (_, _) -> {};
+
+    /** Applies to publishers started from now on. */
+    int minSpareOrdinalCount = 4096;
+
+    /** Wraps the listener of each table that a leaf subscribes from now on. */
+    BiFunction<SimulatedProcess, RowListener, RowListener> rowListenerWrapper = (_, listener) -> listener;
 
     int refusedConnectionCount;
 
@@ -173,23 +183,41 @@ final class SimulatedCluster implements AutoCloseable {
 
     void startPublisher(String address) {
         SimulatedProcess process = new SimulatedProcess(address, events, random);
+        MeterRegistry meters = new SimpleMeterRegistry();
         PublisherEngine engine = new PublisherEngine(
-                new PublisherSettings(address, Credentials.NONE, new TableLimits(64 << 20, 4096), random.nextLong()),
+                new PublisherSettings(
+                        address, Credentials.NONE, new TableLimits(64 << 20, minSpareOrdinalCount), random.nextLong()),
                 process,
                 createPublisherConnector(process),
                 store.connectPublisher(process),
-                new SimpleMeterRegistry(),
+                meters,
                 failure -> {
                     throw new AssertionError(failure);
                 });
-        publishers.put(address, new Publisher(process, engine));
+        publishers.put(address, new Publisher(process, engine, meters));
         registry.watchState(process, state -> engine.setPeers(state.clusterId(), state.publishers()));
         registry.registerPublisher(address);
         engine.start();
     }
 
     private RowStream createStream(SimulatedProcess process) {
-        return new StreamClient(process, createPublisherConnector(process), Credentials.NONE, process.name);
+        RowStream client = new StreamClient(process, createPublisherConnector(process), Credentials.NONE, process.name);
+        return new RowStream() {
+            @Override
+            public void setPublishers(String clusterId, List<String> addresses) {
+                client.setPublishers(clusterId, addresses);
+            }
+
+            @Override
+            public Subscription subscribeIndex(IndexListener listener) {
+                return client.subscribeIndex(listener);
+            }
+
+            @Override
+            public RowSubscription subscribeRows(Signature features, RowListener listener) {
+                return client.subscribeRows(features, rowListenerWrapper.apply(process, listener));
+            }
+        };
     }
 
     private Connector createPublisherConnector(SimulatedProcess process) {
@@ -254,10 +282,13 @@ final class SimulatedCluster implements AutoCloseable {
 
     /** Sends one request. At its deadline, its result is checked and added to {@link #results}. */
     void sendRequest(Root root, Duration timeout) {
-        if (!root.engine.isReady()) {
-            return;
+        if (root.engine.isReady()) {
+            sendRequest(root, requestFactory.apply(timeout));
         }
-        CheckedRequest request = requestFactory.apply(timeout);
+    }
+
+    void sendRequest(Root root, CheckedRequest request) {
+        Duration timeout = request.getQuery().timeout();
         Permit permit = root.engine.tryAdmit();
         assertThat(permit).as("permit, although the root is not overloaded").isNotNull();
         CompletableFuture<ScoreResult> result = root.engine.score(request.getQuery(), permit);

@@ -180,6 +180,7 @@ final class SimulatedLink implements Link {
                         ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), events.getNanoTime() - sentNanos);
             }
             process.messageObserver.accept(peer.process.name, message);
+            process.frameObserver.accept(message, frame.getLength());
             listener.onMessage(message, frame.getLength());
         } catch (ProtocolException e) {
             if (!corrupt && !(message instanceof Refusal)) {
@@ -193,8 +194,9 @@ final class SimulatedLink implements Link {
         long latencyNanos = process.hasLatencyOutliers && random.nextInt(200) == 0
                 ? random.nextLong(15_000_000)
                 : random.nextLong(50_000, 1_000_000);
-        long sendNanos =
-                Math.max(events.getNanoTime(), Math.max(process.getReconnectNanos(), peer.process.getReconnectNanos()));
+        long sendNanos = Math.max(
+                events.getNanoTime(),
+                Math.max(process.getReconnectNanos(peer.process), peer.process.getReconnectNanos(process)));
         lastDeliveryNanos =
                 Math.max(lastDeliveryNanos, sendNanos + latencyNanos + MILLISECONDS.toNanos(process.sendDelayMillis));
         peer.process.runAt(lastDeliveryNanos, action);

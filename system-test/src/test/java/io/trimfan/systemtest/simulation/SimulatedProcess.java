@@ -6,10 +6,13 @@ import io.trimfan.transport.Message;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -39,6 +42,9 @@ final class SimulatedProcess implements Scheduler {
     Predicate<String> isShadowVersion = _ -> false;
 
     boolean registryReachable = true;
+    /** Whether a publisher's reads and feed work. */
+    boolean storeReachable = true;
+
     boolean crashed;
     /** Whether an occasional frame is delayed past the hedge delay. */
     boolean hasLatencyOutliers = true;
@@ -48,7 +54,11 @@ final class SimulatedProcess implements Scheduler {
     /** Receives each message just before the process handles it, with the name of its sender. */
     BiConsumer<String, Message> messageObserver = (_, _) -> {};
 
+    /** Receives each message that has arrived, with its length on the link. */
+    ObjIntConsumer<Message> frameObserver = (_, _) -> {};
+
     private final EventQueue events;
+    private final Map<String, Long> reconnectNanosByPeer = new HashMap<>();
     private long clockOffsetNanos;
     private final Queue<Runnable> runQueue = new ArrayDeque<>();
     private long resumeNanos;
@@ -85,8 +95,17 @@ final class SimulatedProcess implements Scheduler {
         reconnectNanos = events.getNanoTime() + MILLISECONDS.toNanos(millis);
     }
 
+    /** Like {@link #isolateMillis}, but only for the traffic with the processes of one name. */
+    void isolateFromPeer(String peerName, long millis) {
+        reconnectNanosByPeer.put(peerName, events.getNanoTime() + MILLISECONDS.toNanos(millis));
+    }
+
     long getReconnectNanos() {
         return reconnectNanos;
+    }
+
+    long getReconnectNanos(SimulatedProcess peer) {
+        return Math.max(reconnectNanos, reconnectNanosByPeer.getOrDefault(peer.name, 0L));
     }
 
     void crash() {

@@ -118,9 +118,14 @@ final class SimulatedRegistry {
 
     /** Adds {@code feature} as a group of the same name. */
     FeatureGroup addGroup(Feature feature) {
-        catalog = catalog.merge(Catalog.of(List.of(feature.withGroup(feature.name()))));
+        return addGroup(feature.name(), List.of(feature));
+    }
+
+    FeatureGroup addGroup(String name, List<Feature> features) {
+        catalog = catalog.merge(Catalog.of(
+                features.stream().map(feature -> feature.withGroup(name)).toList()));
         notifyWatchers();
-        return catalog.findGroup(feature.scope(), feature.name());
+        return catalog.findGroup(features.getFirst().scope(), name);
     }
 
     void addColdStartRow(ColdStartRow row) {

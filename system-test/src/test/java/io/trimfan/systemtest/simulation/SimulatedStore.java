@@ -1,13 +1,21 @@
 package io.trimfan.systemtest.simulation;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
+import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.GroupWriter;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.value.FeatureValue;
@@ -21,8 +29,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +44,9 @@ final class SimulatedStore implements RowSource {
     private static final long FULL_QUEUE_NANOS = 200_000_000;
 
     record Write(Scope scope, long id, long nanos, Map<String, FeatureValue> values, Row row) {}
+
+    /** A candidate's row from {@code startNanos} on, or null for none. {@code isExpiry} is whether a TTL has ended the previous state. */
+    record CandidateState(long startNanos, Row row, boolean isExpiry) {}
 
     private record Key(Scope scope, long id) {}
 
@@ -66,8 +81,12 @@ final class SimulatedStore implements RowSource {
     private long idleNanos;
     private final RandomGenerator random;
     private final RandomValues values;
-    private CompletableFuture<Row[]> stalledFetch = new CompletableFuture<>();
+    private CompletableFuture<List<RowRead>> stalledFetch = new CompletableFuture<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
+    private final Set<Subscriber> subscribersWithGap = new HashSet<>();
+    private final Table<Key, String, Long> expiryNanosByGroup = HashBasedTable.create();
+    private final Set<Key> deletedKeys = new HashSet<>();
+    private final Map<Long, List<CandidateState>> statesByCandidate = new TreeMap<>();
     private final List<Write> writes = new ArrayList<>();
     private final Map<Key, Write> latestWrites = new HashMap<>();
     private final Map<Long, Long> replacementNanosByRevision = new HashMap<>();
@@ -99,7 +118,8 @@ final class SimulatedStore implements RowSource {
         long fromNanos = process.getNanoTime();
         events.scheduleAfterMillis(500, () -> {
             long toNanos = process.getNanoTime();
-            if (available && !stalled) {
+            boolean hasGap = subscribersWithGap.remove(new Subscriber(process, listener));
+            if (available && !stalled && process.storeReachable && !hasGap) {
                 process.execute(() -> listener.onProof(0, fromNanos, toNanos));
             }
             if (!process.crashed) {
@@ -150,8 +170,7 @@ final class SimulatedStore implements RowSource {
             @Override
             public CompletableFuture<List<RowRead>> fetchRows(long[] ids) {
                 return answerRead(Arrays.stream(ids)
-                        .mapToObj(id -> latestWrites.get(new Key(Scope.CANDIDATE, id)))
-                        .map(write -> RowRead.ofCurrent(write == null ? null : write.row))
+                        .mapToObj(id -> readRow(new Key(Scope.CANDIDATE, id)))
                         .toList());
             }
 
@@ -159,7 +178,7 @@ final class SimulatedStore implements RowSource {
                 CompletableFuture<T> result = new CompletableFuture<>();
                 process.schedule(
                         1_000_000,
-                        available && !stalled && !areCandidatesStalled
+                        available && !stalled && !areCandidatesStalled && process.storeReachable
                                 ? () -> result.complete(answer)
                                 : () -> result.completeExceptionally(new IOException("the store is down")));
                 return result;
@@ -182,29 +201,131 @@ final class SimulatedStore implements RowSource {
     }
 
     void writeGroup(GroupLayout layout, long id, Map<String, FeatureValue> groupValues) {
-        Key key = new Key(layout.getGroup().scope(), id);
+        writeGroup(PackedGroup.of(layout, groupValues), id, groupValues);
+    }
+
+    /** Writes a group without its retired feature {@code omittedName}. */
+    void writeGroupWithout(GroupLayout layout, long id, String omittedName) {
+        Map<String, FeatureValue> groupValues = new HashMap<>(values.generateValues(layout.getFeatures()));
+        groupValues.remove(omittedName);
+        GroupWriter writer = new GroupWriter(layout, Set.of(omittedName));
+        groupValues.forEach((name, value) -> writer.setValue(layout.indexOf(name), value));
+        writeGroup(writer.finish(), id, groupValues);
+    }
+
+    /** Writes a candidate's group, which expires after {@code ttlMillis}. The feed reports that only 10 s later. */
+    void writeExpiringGroup(GroupLayout layout, long id, long ttlMillis) {
+        Key key = new Key(Scope.CANDIDATE, id);
+        writeGroup(layout, id);
+        long expiryNanos = events.getNanoTime() + MILLISECONDS.toNanos(ttlMillis);
+        expiryNanosByGroup.put(key, layout.getGroup().name(), expiryNanos);
+        events.scheduleAt(expiryNanos, () -> {
+            if (expiryNanosByGroup.row(key).remove(layout.getGroup().name(), expiryNanos)) {
+                setLatestWrite(key, createWrite(key, layout.getGroup(), List.of(), Map.of()), true);
+                events.scheduleAfterMillis(
+                        10_000, () -> reportTransition(RowTransition.ofUnspecified(new EntityKey(key.scope, id))));
+            }
+        });
+    }
+
+    void deleteCandidate(long id) {
+        Key key = new Key(Scope.CANDIDATE, id);
+        expiryNanosByGroup.row(key).clear();
+        deletedKeys.add(key);
+        setLatestWrite(key, null, false);
+        reportTransition(RowTransition.ofUnspecified(new EntityKey(key.scope, id)));
+    }
+
+    /** Returns what restores the present candidates, except those with a TTL. A restore leaves a gap in every feed. */
+    Runnable createBackup() {
+        Map<Key, Write> backup = new HashMap<>(latestWrites);
+        backup.keySet().removeAll(expiryNanosByGroup.rowKeySet());
+        return () -> {
+            expiryNanosByGroup.clear();
+            deletedKeys.clear();
+            for (long id : List.copyOf(statesByCandidate.keySet())) {
+                Key key = new Key(Scope.CANDIDATE, id);
+                if (!Objects.equals(backup.get(key), latestWrites.get(key))) {
+                    setLatestWrite(key, backup.get(key), false);
+                }
+            }
+            subscribersWithGap.addAll(subscribers);
+        };
+    }
+
+    /** Returns every state that a candidate has had, oldest first. The first is its absence. */
+    List<CandidateState> getCandidateStates(long id) {
+        return statesByCandidate.computeIfAbsent(id, _ -> new ArrayList<>(List.of(new CandidateState(0, null, false))));
+    }
+
+    private void writeGroup(PackedGroup packed, long id, Map<String, FeatureValue> groupValues) {
+        FeatureGroup group = packed.layout().getGroup();
+        Key key = new Key(group.scope(), id);
+        Write previous = latestWrites.get(key);
+        Write write = createWrite(key, group, List.of(packed), groupValues);
+        expiryNanosByGroup.remove(key, group.name());
+        deletedKeys.remove(key);
+        setLatestWrite(key, write, false);
+        EntityKey entityKey = new EntityKey(key.scope, id);
+        reportTransition(
+                previous != null && reportsChangedGroups
+                        ? new RowTransition(
+                                entityKey,
+                                previous.row.getRevision(),
+                                write.row.getRevision(),
+                                write.row.findChangedGroups(previous.row))
+                        : RowTransition.ofUnspecified(entityKey));
+    }
+
+    /** Returns the entity's next revision, which has {@code replacement} instead of {@code group}, or null if it has no group. */
+    private Write createWrite(
+            Key key, FeatureGroup group, List<PackedGroup> replacement, Map<String, FeatureValue> groupValues) {
         Write previous = latestWrites.get(key);
         Map<String, FeatureValue> merged = new HashMap<>(previous == null ? Map.of() : previous.values);
+        group.features().forEach(feature -> merged.remove(feature.name()));
         merged.putAll(groupValues);
         List<PackedGroup> groups = new ArrayList<>(previous == null ? List.of() : previous.row.copyGroups());
-        groups.removeIf(group -> group.layout().equals(layout));
-        groups.add(PackedGroup.of(layout, groupValues));
-        Write write = new Write(key.scope, id, events.getNanoTime(), merged, Row.of(getNextRevision(), groups));
-        writes.add(write);
-        latestWrites.put(key, write);
-        if (previous != null) {
-            replacementNanosByRevision.put(previous.row.getRevision(), write.nanos);
+        groups.removeIf(packed -> packed.layout().getGroup().name().equals(group.name()));
+        groups.addAll(replacement);
+        if (groups.isEmpty()) {
+            return null;
         }
-        EntityKey entityKey = new EntityKey(key.scope, id);
-        RowTransition transition = previous != null && reportsChangedGroups
-                ? new RowTransition(
-                        entityKey,
-                        previous.row.getRevision(),
-                        write.row.getRevision(),
-                        write.row.findChangedGroups(previous.row))
-                : RowTransition.ofUnspecified(entityKey);
-        subscribers.forEach(subscriber ->
-                subscriber.process.execute(() -> subscriber.listener.onTransitions(key.scope, List.of(transition))));
+        writes.add(new Write(key.scope, key.id, events.getNanoTime(), merged, Row.of(getNextRevision(), groups)));
+        return writes.getLast();
+    }
+
+    private void setLatestWrite(Key key, Write write, boolean isExpiry) {
+        Write previous = write == null ? latestWrites.remove(key) : latestWrites.put(key, write);
+        if (previous != null) {
+            replacementNanosByRevision.put(previous.row.getRevision(), events.getNanoTime());
+        }
+        if (write != null) {
+            replacementNanosByRevision.remove(write.row.getRevision());
+        }
+        if (key.scope == Scope.CANDIDATE) {
+            getCandidateStates(key.id)
+                    .add(new CandidateState(events.getNanoTime(), write == null ? null : write.row, isExpiry));
+        }
+    }
+
+    private void reportTransition(RowTransition transition) {
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.process.storeReachable) {
+                subscriber.process.execute(
+                        () -> subscriber.listener.onTransitions(transition.key().scope(), List.of(transition)));
+            } else {
+                subscribersWithGap.add(subscriber);
+            }
+        }
+    }
+
+    private RowRead readRow(Key key) {
+        Write write = latestWrites.get(key);
+        long ttlMillis = expiryNanosByGroup.row(key).values().stream()
+                .mapToLong(nanos -> NANOSECONDS.toMillis(nanos - events.getNanoTime()))
+                .min()
+                .orElse(deletedKeys.contains(key) ? DAYS.toMillis(1) : StoredEntity.NEVER);
+        return new RowRead(write == null ? null : write.row, 0, false, ttlMillis, null);
     }
 
     private long getNextRevision() {
@@ -231,20 +352,19 @@ final class SimulatedStore implements RowSource {
                     keys,
                     key -> key,
                     1,
-                    (key, _) -> (key.scope() == Scope.CANDIDATE && key.id() % 2 == 1
-                                    ? stallFetch()
-                                    : fetchRows(key.scope(), new long[] {key.id()}))
-                            .thenApply(rows -> List.of(RowRead.ofCurrent(rows[0]))));
+                    (key, _) -> key.scope() == Scope.CANDIDATE && key.id() % 2 == 1
+                            ? stallFetch()
+                            : fetchRows(key.scope(), new long[] {key.id()}));
         }
-        return RowSource.ofScopes(this::fetchRows).startFetch(keys);
+        return FetchPart.startPartsByScope(keys, this::fetchRows);
     }
 
-    private CompletableFuture<Row[]> stallFetch() {
+    private CompletableFuture<List<RowRead>> stallFetch() {
         hasFailedFetch = true;
         return stalledFetch;
     }
 
-    private CompletableFuture<Row[]> fetchRows(Scope scope, long[] ids) {
+    private CompletableFuture<List<RowRead>> fetchRows(Scope scope, long[] ids) {
         hasFailedFetch |= failsAfterDelay;
         if (areCandidatesStalled && scope == Scope.CANDIDATE) {
             return stallFetch();
@@ -255,11 +375,9 @@ final class SimulatedStore implements RowSource {
                     ? stalledFetch
                     : CompletableFuture.failedFuture(new IOException("the store is down"));
         }
-        Row[] rows = Arrays.stream(ids)
-                .mapToObj(id -> latestWrites.get(new Key(scope, id)))
-                .map(write -> write == null ? null : write.row)
-                .toArray(Row[]::new);
-        CompletableFuture<Row[]> result = new CompletableFuture<>();
+        List<RowRead> rows =
+                Arrays.stream(ids).mapToObj(id -> readRow(new Key(scope, id))).toList();
+        CompletableFuture<List<RowRead>> result = new CompletableFuture<>();
         addBacklog(scope == Scope.USER ? userFetchNanos : 0);
         long answerNanos = idleNanos + fixedDelayNanos + 1_000_000L * random.nextInt(4);
         long latencyNanos = answerNanos - events.getNanoTime();

@@ -116,7 +116,7 @@ class SlowMachineTest {
             return;
         }
         CheckedRequest request =
-                new CheckedRequest(cluster, ScoreQuery.DEFAULT_TIMEOUT, ReuseFixture.CANDIDATES_PER_REQUEST);
+                new CheckedRequest(cluster, ScoreQuery.DEFAULT_TIMEOUT, CandidateFixture.CANDIDATES_PER_REQUEST);
         long startNanos = cluster.events.getNanoTime();
         var _ = engine.score(request.getQuery(), permit).thenAccept(result -> {
             if (CheckedRequest.isComplete(result)) {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
-/** A simulated cluster with enough candidates for row reuse. */
-final class ReuseFixture implements AutoCloseable {
+/** A simulated cluster with more candidates than one request has. */
+final class CandidateFixture implements AutoCloseable {
     static final int CANDIDATES_PER_REQUEST = 40;
     /** Holds every row of a fixture with a few hundred candidates. */
     static final long LARGE_CACHE_BYTES = 2 << 20;
@@ -24,7 +24,7 @@ final class ReuseFixture implements AutoCloseable {
 
     private boolean hasChangeFeed;
 
-    ReuseFixture(long seed, int candidateCount, long rootCacheBytes) {
+    CandidateFixture(long seed, int candidateCount, long rootCacheBytes) {
         cluster = new SimulatedCluster(seed, 2);
         candidateIds = cluster.store.addedCandidateIds;
         LongStream.range(FIRST_ID, FIRST_ID + candidateCount).forEach(candidateIds::add);
@@ -98,7 +98,7 @@ final class ReuseFixture implements AutoCloseable {
         cluster.close();
     }
 
-    private GroupLayout getDefaultLayout() {
+    GroupLayout getDefaultLayout() {
         return GroupLayout.of(cluster.registry.getState().catalog().findGroup(Scope.CANDIDATE, Feature.DEFAULT_GROUP));
     }
 
