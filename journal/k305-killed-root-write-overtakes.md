@@ -53,3 +53,6 @@ by a proxy, changed nothing after a later write, a deletion, or the deletion of 
 **Cost.** The leader decodes each batch once more, and keeps 8 bytes per change for 5.5 s. A conflicting batch takes a round trip to its client, and a refused one
 another commit and 75 ms, also if it has event times. A root that is paused or cut off with such a batch delays the other writers of its entities by the probe's timeout.
 A copy that takes over 5 s to reach the log is refused and repeated.
+
+Three roots were offered 600 single writes per second of the same two entities, with all processes on 3 cores, in one run per build that was still warming up. In three consecutive
+windows of 5 s, the median was 38, 28 and 22 ms with 6331c605, and 49, 41 and 36 ms with probes. The p99 was 80, 63 and 49 ms against 103, 80 and 73 ms, and the rate 598, 697 and 601 against 464, 561 and 647. No call failed.
