@@ -1,5 +1,7 @@
 # Scoring cached rows without a payload
 
+6331c605 is the last commit with this cache and its benchmarks. [resident-tables.md](resident-tables.md) has what replaced it.
+
 ## Problem
 
 A leaf spent 1.9 times as much CPU on a reuse frame as on a plain one, and the goal was at most 1.3. It turned cached rows into a

@@ -87,9 +87,7 @@ public final class RowTable implements AutoCloseable {
         if (slots.getDirectory().getOrdinalCount() > 0) {
             slots.growTo(ordinalCount, strides.selectStride());
         } else {
-            long minSize = (long) ordinalCount * strides.getMinStride();
-            memory.acquireBytes(minSize);
-            memory.releaseBytes(minSize);
+            memory.checkAvailableBytes((long) ordinalCount * strides.getMinStride());
         }
         reservedOrdinalCount = Math.max(reservedOrdinalCount, ordinalCount);
     }

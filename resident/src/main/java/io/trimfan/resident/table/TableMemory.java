@@ -36,15 +36,12 @@ public final class TableMemory {
 
     /** Adds {@code size} bytes to the used ones, or fails with {@code RESOURCE_EXHAUSTED}. */
     void acquireBytes(long size) {
-        long previous = usedBytes.getAndUpdate(used -> size <= limitBytes - used ? used + size : used);
-        if (size > limitBytes - previous) {
-            throw new TrimfanException(
-                    Code.RESOURCE_EXHAUSTED,
-                    "a row table needs %d more bytes, but the tables already use %d of their limit of %d",
-                    size,
-                    previous,
-                    limitBytes);
-        }
+        checkLimit(size, usedBytes.getAndUpdate(used -> size <= limitBytes - used ? used + size : used));
+    }
+
+    /** Fails like {@link #acquireBytes}, but acquires nothing. */
+    void checkAvailableBytes(long size) {
+        checkLimit(size, getUsedBytes());
     }
 
     void releaseBytes(long size) {
@@ -67,5 +64,16 @@ public final class TableMemory {
                 LockSupport.parkNanos(POLL_INTERVAL_NANOS);
             }
         });
+    }
+
+    private void checkLimit(long size, long used) {
+        if (size > limitBytes - used) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "a row table needs %d more bytes, but the tables already use %d of their limit of %d",
+                    size,
+                    used,
+                    limitBytes);
+        }
     }
 }
