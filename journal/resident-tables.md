@@ -44,7 +44,7 @@ JDK_JAVA_OPTIONS="@launcher/src/main/resources/jvm/leaf.options -Xmx2g" bin/micr
 So a frame takes 0.48 of the old time, and 0.62 with AVX2. **The prototype's time is missed by 10 to 30%.** The stages that it lacks or has simpler take about that: the digest, a directory of chunks,
 validating the columns, user splits of any type, and a first pass that proves all rows before any is scored. Loading only a frame's rows takes the prototype 21 µs, which is the roofline.
 
-A table has 371 bytes per row on average, and at most 594. Loading 10 million rows took 4 s on average, with one more thread that commits pages. 8 of 51 loads took 7 to 11.7 s. One table took
+A table has 371 bytes per row on average, and at most 594. Loading 10 million rows took 4 s on average, with one more thread that commits pages. 7 of 51 loads took 7 to 11.7 s. One table took
 2.7 s in one run and 15 in another, so the slow ones probably wait for the host's first touch of a page.
 
 ## What each change gained
