@@ -1,13 +1,16 @@
 package io.trimfan.root.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +19,12 @@ import org.slf4j.LoggerFactory;
 public final class IndexUpdater implements IndexListener {
     /** A leaf that lags by more rejects frames. The delay is part of the 2 s within which a write is used. */
     public static final long DELAY_NANOS = MILLISECONDS.toNanos(400);
+
+    /** Bounds the entries that wait for their batch's end to about 40 MB. */
+    static final int MAX_PENDING_ENTRY_COUNT = 1 << 20;
+
+    /** A proof of this age covers no row. */
+    private static final long EXPIRED_PROOF_NANOS = SECONDS.toNanos(30);
 
     private static final Logger logger = LoggerFactory.getLogger(IndexUpdater.class);
 
@@ -26,6 +35,10 @@ public final class IndexUpdater implements IndexListener {
     /** The proofs that the index has, followed by those of the delayed batches. */
     private final Deque<long[]> proofs = new ArrayDeque<>();
 
+    /** The current batch's entries. After a failover they may be older rows, which only the batch's own proofs cover. */
+    private final List<IndexBlock> pendingBlocks = new ArrayList<>();
+
+    private long batchEntryCount;
     private boolean isIndexFull;
 
     /** {@code scheduler} is that of the subscription. */
@@ -46,25 +59,23 @@ public final class IndexUpdater implements IndexListener {
 
     @Override
     public void onEntries(IndexBlock block) {
-        if (!proofs.isEmpty()) {
-            runDelayed(() -> index.applyBlock(block));
-        } else {
+        if (proofs.isEmpty()) {
             // No request reads the index before its first proof.
             index.applyBlock(block);
+            return;
+        }
+        pendingBlocks.add(block);
+        batchEntryCount += block.ordinals().length;
+        if (batchEntryCount > MAX_PENDING_ENTRY_COUNT) {
+            applyPendingBlocks(new long[] {scheduler.getNanoTime() - EXPIRED_PROOF_NANOS});
         }
     }
 
     @Override
     public void onBatchEnd(long[] provenNanos) {
         long[] batchProofs = provenNanos.clone();
-        // After a failover, the batch may bring older rows, so the earlier proofs must not cover its entries.
-        boolean isLowered = false;
-        for (long[] earlier : proofs) {
-            isLowered |= lowerProofs(earlier, batchProofs);
-        }
-        if (isLowered && index.isLoaded()) {
-            index.applyProofs(proofs.getFirst());
-        }
+        applyPendingBlocks(batchProofs);
+        batchEntryCount = 0;
         proofs.add(batchProofs);
         runDelayed(() -> {
             if (index.isLoaded()) {
@@ -72,6 +83,20 @@ public final class IndexUpdater implements IndexListener {
             }
             index.applyProofs(batchProofs);
         });
+    }
+
+    /** First lowers the earlier proofs to {@code provenNanos}, so that they do not cover older rows. */
+    private void applyPendingBlocks(long[] provenNanos) {
+        boolean isLowered = false;
+        for (long[] earlier : proofs) {
+            isLowered |= lowerProofs(earlier, provenNanos);
+        }
+        if (isLowered && index.isLoaded()) {
+            index.applyProofs(proofs.getFirst());
+        }
+        List<IndexBlock> blocks = List.copyOf(pendingBlocks);
+        pendingBlocks.clear();
+        runDelayed(() -> blocks.forEach(index::applyBlock));
     }
 
     /** Returns whether any of {@code target} was later than its limit. With another shard count, every limit applies. */

@@ -1,0 +1,92 @@
+package io.trimfan.root.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.RowShape;
+import io.trimfan.resident.index.ResidentIndex;
+import io.trimfan.resident.index.ResidentRows;
+import io.trimfan.transport.ManualScheduler;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The root has written revision 2 of a row at 1 s, and its index has that revision from 1.6 s. */
+class IndexUpdaterTest {
+    private static final long ID = 7;
+    private static final long NOT_RESIDENT = 0;
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final ResidentIndex index = new ResidentIndex(10, 0);
+    private final IndexUpdater updater = new IndexUpdater(index, scheduler);
+
+    @BeforeEach
+    void writeRow() {
+        updater.onOrdinalCount(10);
+        updater.onEntries(createBlock(1));
+        endBatch(0);
+        scheduler.advanceToMillis(1000);
+        index.recordWrites(new long[] {ID}, scheduler.getNanoTime());
+        scheduler.advanceToMillis(1200);
+        updater.onEntries(createBlock(2));
+        endBatch(1100);
+    }
+
+    @Test
+    void batchIsAppliedAfterTheDelay() {
+        assertThat(getRevisionAt(1599)).isEqualTo(NOT_RESIDENT);
+        assertThat(getRevisionAt(1600)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void olderRowOfAnotherPublisherDoesNotUndoTheWrite(int batchMillis) {
+        scheduler.advanceToMillis(2000);
+        updater.onEntries(createBlock(1));
+        assertThat(getRevisionAt(2000 + batchMillis)).isEqualTo(2);
+
+        endBatch(900);
+
+        assertThat(getRevisionAt(2400 + batchMillis)).isEqualTo(NOT_RESIDENT);
+    }
+
+    @Test
+    void batchThatIsTooLargeToWaitMakesTheIndexUnusableUntilItsEnd() {
+        scheduler.advanceToMillis(2000);
+        IndexBlock block = createBlock(3);
+        for (int count = 0; count < IndexUpdater.MAX_PENDING_ENTRY_COUNT; count++) {
+            updater.onEntries(block);
+        }
+        assertThat(getRevisionAt(2000)).isEqualTo(2);
+        updater.onEntries(block);
+        assertThat(getRevisionAt(3000)).isEqualTo(NOT_RESIDENT);
+
+        endBatch(2900);
+
+        assertThat(getRevisionAt(3400)).isEqualTo(3);
+    }
+
+    private void endBatch(long provenMillis) {
+        updater.onBatchEnd(new long[] {MILLISECONDS.toNanos(provenMillis)});
+    }
+
+    private long getRevisionAt(long millis) {
+        scheduler.advanceToMillis(millis);
+        ResidentRows rows = index.lookUpRows(new long[] {ID}, List.of(), scheduler.getNanoTime());
+        return rows.addOtherRows(FetchedRows.ofFailure(rows.listOtherIds())).getRevision(0);
+    }
+
+    private static IndexBlock createBlock(int revision) {
+        return new IndexBlock(
+                new int[] {revision},
+                new long[] {ID},
+                new long[] {revision},
+                new RowShape[] {new RowShape(TestRows.createRow(revision, 8).getLayouts())},
+                new int[] {8},
+                new long[] {IndexBlock.NEVER});
+    }
+}
