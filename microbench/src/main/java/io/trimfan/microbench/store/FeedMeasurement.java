@@ -7,11 +7,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.GroupDemand;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.fetch.RowSource;
-import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
@@ -19,7 +19,6 @@ import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.netty.EventLoops;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -69,7 +68,7 @@ public final class FeedMeasurement implements Callable<Integer> {
     @Option(names = "--updates-per-second")
     int updateRate = 2000;
 
-    @Option(names = "--uniform", description = "Posts are equally popular, and every lookup needs values.")
+    @Option(names = "--uniform", description = "Posts are equally popular.")
     boolean uniform;
 
     @Option(names = "--server-pids", split = ",")
@@ -198,8 +197,7 @@ public final class FeedMeasurement implements Callable<Integer> {
         long startNanos = System.nanoTime();
         RequiredGroups groups =
                 new RequiredGroups(List.of(), List.of(SyntheticRows.GROUP), startNanos - MILLISECONDS.toNanos(1000));
-        RowLookup lookup = cache.lookUpRows(
-                CANDIDATE, ids, groups, uniform ? ValueDemand.ALWAYS : (_, _) -> new BitSet(), startNanos);
+        RowLookup lookup = cache.lookUpRows(CANDIDATE, ids, groups, GroupDemand.REQUIRED_GROUPS, startNanos);
         return lookup.getCompletion()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, FETCH_TIMEOUT_MILLIS, MILLISECONDS)

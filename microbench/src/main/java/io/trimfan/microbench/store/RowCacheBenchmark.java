@@ -4,11 +4,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.GroupDemand;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,7 @@ public class RowCacheBenchmark {
 
     @Setup
     public void fillCache() {
-        Row row = SyntheticRows.createRow(1100);
+        Row row = SyntheticRows.createRow(256);
         cache = new RowCache(
                 RowSource.ofScopes((_, ids) -> {
                     @Nullable Row[] rows = new Row[ids.length];
@@ -72,7 +72,7 @@ public class RowCacheBenchmark {
     }
 
     private FetchedRows lookUpRows(long[] ids) {
-        return cache.lookUpRows(Scope.CANDIDATE, ids, GROUPS, (_, _) -> new BitSet(), 0)
+        return cache.lookUpRows(Scope.CANDIDATE, ids, GROUPS, GroupDemand.REQUIRED_GROUPS, 0)
                 .collectRows();
     }
 }

@@ -319,7 +319,7 @@ final class PartitionCall implements Attempt.Listener {
     private boolean tryPayForHedge(ByteBudget.Account account) {
         FrameSender.SentFrame frame = requireNonNull(findLatestPendingAttempt()).getFrame();
         int requiredBytes = frame.content().requiredBytes();
-        return account.tryReserveFrames(requiredBytes, Math.min(frame.payloadSize(), requiredBytes))
+        return account.tryReserveFrame(requiredBytes, Math.min(frame.payloadSize(), requiredBytes))
                 && replicas.getHedgePolicy().tryAcquireHedge();
     }
 

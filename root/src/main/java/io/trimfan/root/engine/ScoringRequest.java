@@ -10,10 +10,10 @@ import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.root.admission.RequestPermit;
+import io.trimfan.root.fetch.GroupDemand;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
-import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
@@ -120,7 +120,11 @@ final class ScoringRequest implements FanOut.Listener {
         Arrays.setAll(sampleIds, index -> ids[index * ids.length / sampleIds.length]);
         RowLookup sample = context.rowCache()
                 .lookUpRows(
-                        Scope.CANDIDATE, sampleIds, context.view().getRequiredGroups(), ValueDemand.ALWAYS, fetchNanos);
+                        Scope.CANDIDATE,
+                        sampleIds,
+                        context.view().getRequiredGroups(),
+                        GroupDemand.REQUIRED_GROUPS,
+                        fetchNanos);
         getWorker()
                 .runWhenDone(
                         sample.getCompletion(),
@@ -192,7 +196,7 @@ final class ScoringRequest implements FanOut.Listener {
                         query.userId(),
                         fetchesValues ? query.candidateIds() : indexed.listOtherIds(),
                         groups,
-                        query.keepsValues() ? ValueDemand.EVERY_GROUP : ValueDemand.ALWAYS,
+                        query.keepsValues() ? GroupDemand.EVERY_GROUP : GroupDemand.REQUIRED_GROUPS,
                         startNanos);
         RowLookup user = lookup.user();
         RowLookup candidates = lookup.candidates();

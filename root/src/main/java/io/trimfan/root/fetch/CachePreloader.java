@@ -32,7 +32,8 @@ public final class CachePreloader {
         for (int start = 0; start < ids.length && remainingBytes > 0 && !cancelled; start += BATCH_SIZE) {
             long[] batch = Arrays.copyOfRange(ids, start, Math.min(start + BATCH_SIZE, ids.length));
             rateLimiter.acquire(batch.length);
-            RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, batch, groups, ValueDemand.ALWAYS, System.nanoTime());
+            RowLookup lookup =
+                    cache.lookUpRows(Scope.CANDIDATE, batch, groups, GroupDemand.REQUIRED_GROUPS, System.nanoTime());
             lookup.getCompletion().join();
             FetchedRows fetched = lookup.collectRows();
             int failedCount = fetched.failedIndexes().cardinality();

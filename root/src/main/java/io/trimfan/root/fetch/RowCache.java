@@ -56,8 +56,8 @@ public final class RowCache implements ChangeListener {
                 .register(registry);
     }
 
-    /** Takes what the cache has, and starts fetching the rest. Only {@code demand} can admit a row without values. */
-    public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, ValueDemand demand, long nowNanos) {
+    /** Takes what the cache has, and starts fetching the rest. */
+    public RowLookup lookUpRows(Scope scope, long[] ids, RequiredGroups groups, GroupDemand demand, long nowNanos) {
         List<PendingRow> batch = new ArrayList<>();
         RowLookup lookup = lookUpRows(scope, ids, groups, demand, nowNanos, batch);
         fetcher.fetchRows(batch);
@@ -65,7 +65,7 @@ public final class RowCache implements ChangeListener {
     }
 
     private RowLookup lookUpRows(
-            Scope scope, long[] ids, RequiredGroups groups, ValueDemand demand, long nowNanos, List<PendingRow> batch) {
+            Scope scope, long[] ids, RequiredGroups groups, GroupDemand demand, long nowNanos, List<PendingRow> batch) {
         RowLookup lookup = getCache(scope).lookUpRows(ids, groups, demand, coverage.get(), nowNanos, batch);
         hits.increment(ids.length - lookup.getMissCount());
         misses.increment(lookup.getMissCount());
@@ -75,18 +75,12 @@ public final class RowCache implements ChangeListener {
     /** The two lookups of a scoring request. */
     public record RequestLookup(RowLookup user, RowLookup candidates) {}
 
-    /** Like {@link #lookUpRows}, with one store call for the user and the candidates. A user always has values. */
+    /** Like {@link #lookUpRows}, with one store call for the user and the candidates. */
     public RequestLookup lookUpRequest(
-            long userId, long[] candidateIds, RequiredGroups groups, ValueDemand demand, long nowNanos) {
+            long userId, long[] candidateIds, RequiredGroups groups, GroupDemand demand, long nowNanos) {
         List<PendingRow> batch = new ArrayList<>();
         RequestLookup lookup = new RequestLookup(
-                lookUpRows(
-                        Scope.USER,
-                        new long[] {userId},
-                        groups,
-                        demand.needsEveryGroup() ? demand : ValueDemand.ALWAYS,
-                        nowNanos,
-                        batch),
+                lookUpRows(Scope.USER, new long[] {userId}, groups, demand, nowNanos, batch),
                 lookUpRows(Scope.CANDIDATE, candidateIds, groups, demand, nowNanos, batch));
         fetcher.fetchRows(batch);
         return lookup;

@@ -1,7 +1,5 @@
 package io.trimfan.root.fetch;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
@@ -10,7 +8,6 @@ import io.trimfan.root.fetch.CacheEntry.State;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +42,7 @@ final class ScopeCache {
     RowLookup lookUpRows(
             long[] ids,
             RequiredGroups groups,
-            ValueDemand demand,
+            GroupDemand demand,
             FeedCoverage coverage,
             long nowNanos,
             List<PendingRow> batch) {
@@ -55,14 +52,13 @@ final class ScopeCache {
         }
         RowLookup lookup = new RowLookup(ids, groups, nowNanos);
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
-        BitSet rowsLackingValues = findRowsLackingValues(ids, entries, demand);
         Row completeRow = null;
         Row resolvedRow = null;
         int refreshPhase = (int) Math.unsignedMultiplyHigh(nowNanos * 0x9E37_79B9_7F4A_7C15L, STALE_REFRESH_PERIOD);
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null || entry.isExpired(nowNanos) || rowsLackingValues.get(index)) {
+            if (entry == null || entry.isExpired(nowNanos) || entry.lacksValues()) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }
@@ -89,7 +85,7 @@ final class ScopeCache {
                 resolvedRow = row;
             }
             boolean hasStaleGroups = row != null && !row.getStaleGroups().isEmpty();
-            boolean needsStaleGroups = hasStaleGroups && demand.needsEveryGroup();
+            boolean needsStaleGroups = hasStaleGroups && demand == GroupDemand.EVERY_GROUP;
             // A failed miss would withhold the cold-start rows of an incomplete row whose absences are still recent.
             if (hasStaleRequiredGroup(row, requiredGroups)
                     || (complete && needsStaleGroups)
@@ -136,33 +132,5 @@ final class ScopeCache {
         return row != null
                 && !row.getStaleGroups().isEmpty()
                 && !Collections.disjoint(row.getStaleGroups(), requiredGroups);
-    }
-
-    /** The store no longer has the values of a changed row, so a leaf that lacks them could not be given them. */
-    private static BitSet findRowsLackingValues(long[] ids, @Nullable CacheEntry[] entries, ValueDemand demand) {
-        BitSet rows = new BitSet(ids.length);
-        for (int index = 0; index < ids.length; index++) {
-            CacheEntry entry = entries[index];
-            Row row = entry == null ? null : entry.row();
-            if (row != null && !row.hasValues()) {
-                rows.set(index);
-            }
-        }
-        long[] rowIds = new long[rows.cardinality()];
-        long[] valueRevisions = new long[rowIds.length];
-        for (int position = 0, index = -1; position < rowIds.length; position++) {
-            index = rows.nextSetBit(index + 1);
-            rowIds[position] = ids[index];
-            valueRevisions[position] =
-                    requireNonNull(requireNonNull(entries[index]).row()).getValueRevision();
-        }
-        BitSet neededRows = demand.findNeededRows(rowIds, valueRevisions);
-        for (int position = 0, index = -1; position < rowIds.length; position++) {
-            index = rows.nextSetBit(index + 1);
-            rows.set(
-                    index,
-                    neededRows.get(position) || requireNonNull(entries[index]).state() == State.CHANGED);
-        }
-        return rows;
     }
 }

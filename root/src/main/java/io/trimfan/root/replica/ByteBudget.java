@@ -90,12 +90,9 @@ public final class ByteBudget {
             return firstRouting;
         }
 
-        /** Reserves further frames of {@code payloadSizes} in place of those reserved so far, if the balance suffices. */
-        public boolean tryReserveFrames(int frameRequiredBytes, long... payloadSizes) {
-            double bytes = sentBytes - getAllowance(frameRequiredBytes);
-            for (long payloadSize : payloadSizes) {
-                bytes += (double) (FRAME_HEADER_BYTES + payloadSize);
-            }
+        /** Reserves a further frame of {@code payloadSize} in place of any reserved so far, if the balance suffices. */
+        public boolean tryReserveFrame(int frameRequiredBytes, long payloadSize) {
+            double bytes = (double) (sentBytes + FRAME_HEADER_BYTES + payloadSize) - getAllowance(frameRequiredBytes);
             double addedBytes = Math.max(0, bytes) - reservationBytes;
             synchronized (ByteBudget.this) {
                 if (addedBytes > getAvailableBytes()) {

@@ -46,10 +46,6 @@ final class UnansweredBytes {
         return idleLatencyNanos;
     }
 
-    double getQueuedFraction() {
-        return queuedFraction;
-    }
-
     /** Counts this connection's bytes only while its leaf has not stalled, since only then do they wait for the root's link. */
     void recordSilence(long silenceNanos, long nowNanos) {
         setCounted(silenceNanos <= idleLatencyNanos + MAX_SILENCE_NANOS, nowNanos);

@@ -33,7 +33,7 @@ class CachePreloaderTest {
                 Scope.CANDIDATE,
                 Arrays.copyOf(IDS, rowCount),
                 new RequiredGroups(List.of(), List.of("a"), System.nanoTime()),
-                ValueDemand.ALWAYS,
+                GroupDemand.REQUIRED_GROUPS,
                 System.nanoTime());
         assertThat(lookup.getMissCount()).isZero();
     }

@@ -118,7 +118,8 @@ class OmissionResolverTest {
                 .isEqualTo(ROW_COUNT / 2);
         RowCache cache = new RowCache(resolver, 64 << 20, new ManualScheduler(), new SimpleMeterRegistry());
         RequiredGroups groups = new RequiredGroups(List.of(), List.of(Feature.DEFAULT_GROUP), 0);
-        Supplier<RowLookup> lookUp = () -> cache.lookUpRows(Scope.CANDIDATE, IDS, groups, ValueDemand.ALWAYS, 0);
+        Supplier<RowLookup> lookUp =
+                () -> cache.lookUpRows(Scope.CANDIDATE, IDS, groups, GroupDemand.REQUIRED_GROUPS, 0);
         assertThat(lookUp.get().getMissCount()).isEqualTo(ROW_COUNT);
         assertThat(lookUp.get().getMissCount()).isZero();
 

@@ -14,7 +14,6 @@ import io.trimfan.store.backend.FetchPart;
 import io.trimfan.transport.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -132,8 +131,7 @@ class RowCacheFeedTest {
         fetches.removeLast().result.complete(rows);
         reportChanges(1100, 2);
 
-        var _ = cache.lookUpRows(
-                Scope.CANDIDATE, new long[] {1, 2}, NO_GROUPS, (_, _) -> new BitSet(), scheduler.getNanoTime());
+        assertThat(lookUpRows(1100, 2).getMissCount()).isOne();
         assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(2L));
     }
 
@@ -226,7 +224,7 @@ class RowCacheFeedTest {
     @CanIgnoreReturnValue
     private RowLookup lookUpRows(long millis, long... ids) {
         scheduler.advanceToMillis(millis);
-        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, scheduler.getNanoTime());
+        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, scheduler.getNanoTime());
     }
 
     private void reportChanges(long millis, long... ids) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
@@ -28,7 +27,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -159,7 +157,7 @@ class RowCacheTest {
         completeFetches(7);
         RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
         RowLookup lookup = cache.lookUpRows(
-                Scope.CANDIDATE, new long[] {1}, groups, ValueDemand.ALWAYS, CacheEntry.MAX_ABSENCE_AGE_NANOS);
+                Scope.CANDIDATE, new long[] {1}, groups, GroupDemand.REQUIRED_GROUPS, CacheEntry.MAX_ABSENCE_AGE_NANOS);
         fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
 
         FetchedRows fetched = lookup.collectRows();
@@ -197,7 +195,7 @@ class RowCacheTest {
     void absenceOfAnEntityOrGroupNeedsAProofUnderOneSecond(long ageMillis, int expectedFailureCount) {
         readFactory = row -> new RowRead(row, MILLISECONDS.toNanos(ageMillis), false, StoredEntity.NEVER, null);
         RequiredGroups groups = new RequiredGroups(List.of(), List.of("engagement"), 0);
-        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1, 2}, groups, ValueDemand.ALWAYS, 0);
+        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {1, 2}, groups, GroupDemand.REQUIRED_GROUPS, 0);
         fetches.getLast().result.complete(new Row[] {Row.of(7, List.of()), null});
 
         assertThat(lookup.collectRows().getRevision(0)).isEqualTo(7);
@@ -257,7 +255,7 @@ class RowCacheTest {
 
     @Test
     void userAndCandidatesShareOneFetch() {
-        var _ = cache.lookUpRequest(9, new long[] {1, 2}, NO_GROUPS, ValueDemand.ALWAYS, 0);
+        var _ = cache.lookUpRequest(9, new long[] {1, 2}, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, 0);
 
         assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(9L, 1L, 2L));
     }
@@ -266,7 +264,7 @@ class RowCacheTest {
     void scopesDoNotShareRows() {
         lookUpRows(0, 1);
         completeFetches(7);
-        assertThat(cache.lookUpRows(Scope.USER, new long[] {1}, NO_GROUPS, ValueDemand.ALWAYS, 0)
+        assertThat(cache.lookUpRows(Scope.USER, new long[] {1}, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, 0)
                         .getCompletion())
                 .isNotDone();
     }
@@ -280,7 +278,7 @@ class RowCacheTest {
     }
 
     @Test
-    void demandDecidesWhetherARowWithoutValuesIsAMiss() {
+    void rowWhoseValuesWereDroppedIsFetchedAgain() {
         long[] ids = LongStream.range(0, 2000).toArray();
         lookUpRows(0, ids);
         fetches.getLast()
@@ -288,18 +286,12 @@ class RowCacheTest {
                 .complete(Arrays.stream(ids)
                         .mapToObj(id -> TestRows.createRow(id + 7, 1024))
                         .toArray(Row[]::new));
-        List<Long> askedRevisions = new ArrayList<>();
-        ValueDemand demand = (askedIds, revisions) -> {
-            askedRevisions.addAll(Longs.asList(revisions));
-            return BitSet.valueOf(new long[] {1L << Longs.indexOf(askedIds, 1)});
-        };
 
-        RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, new long[] {0, 1, 1999, 5000}, NO_GROUPS, demand, 0);
-        assertThat(askedRevisions).containsExactly(7L, 8L);
-        assertThat(fetches.getLast().ids).containsExactly(1L, 5000L);
+        RowLookup lookup = lookUpRows(0, 0, 1, 1999, 5000);
+
+        assertThat(fetches.getLast().ids).containsExactly(0L, 1L, 5000L);
         completeFetches(8);
-        assertThat(lookup.collectRows().rows()).extracting(Row::hasValues).containsExactly(false, true, true, true);
-        assertThat(lookup.collectRows().rows()[0].hasGroup("a")).isTrue();
+        assertThat(lookup.collectRows().rows()).allMatch(Row::hasValues);
     }
 
     @Test
@@ -307,7 +299,7 @@ class RowCacheTest {
         lookUpRows(0, 1);
         completeFetches(7);
         long[] userIds = LongStream.range(0, 10_000).toArray();
-        var _ = cache.lookUpRows(Scope.USER, userIds, NO_GROUPS, ValueDemand.ALWAYS, 0);
+        var _ = cache.lookUpRows(Scope.USER, userIds, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, 0);
         fetches.getLast()
                 .result
                 .complete(Arrays.stream(userIds)
@@ -402,8 +394,8 @@ class RowCacheTest {
         lookUpRows(0, 1);
         completeFetches(7);
 
-        RowLookup lookup =
-                cache.lookUpRows(Scope.CANDIDATE, new long[] {1}, required, ValueDemand.ALWAYS, SECONDS.toNanos(23));
+        RowLookup lookup = cache.lookUpRows(
+                Scope.CANDIDATE, new long[] {1}, required, GroupDemand.REQUIRED_GROUPS, SECONDS.toNanos(23));
         fetches.getLast().result.completeExceptionally(new IOException("connection reset"));
 
         assertThat(lookup.collectRows().rows()).doesNotContainNull();
@@ -411,7 +403,7 @@ class RowCacheTest {
 
     @CanIgnoreReturnValue
     private RowLookup lookUpRows(long nowNanos, long... ids) {
-        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, ValueDemand.ALWAYS, nowNanos);
+        return cache.lookUpRows(Scope.CANDIDATE, ids, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, nowNanos);
     }
 
     private List<FetchPart<List<RowRead>>> startFetch(List<EntityKey> keys) {

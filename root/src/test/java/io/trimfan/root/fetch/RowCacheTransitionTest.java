@@ -34,7 +34,7 @@ class RowCacheTransitionTest {
 
     @BeforeEach
     void loadRows() {
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").getRevision(0)).isOne();
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0)).isOne();
         fetchedRowCount = 0;
     }
 
@@ -44,7 +44,7 @@ class RowCacheTransitionTest {
         reportTransitions(2, 3, "c");
         advanceWithProof(60_000);
 
-        Row row = lookUpRows(ValueDemand.ALWAYS, "a").rows()[0];
+        Row row = lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows()[0];
 
         assertThat(row.getRevision()).isEqualTo(3);
         assertThat(row.getValueRevision()).isOne();
@@ -56,19 +56,19 @@ class RowCacheTransitionTest {
     void changeOfAReadGroupIsFetched() {
         reportTransitions(1, 2, "a");
         reportTransitions(2, 3, "b");
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").getRevision(0)).isOne();
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0)).isOne();
         advanceWithProof(2000);
 
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").rows()).allMatch(row -> row.getValueRevision() == 3);
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows()).allMatch(row -> row.getValueRevision() == 3);
     }
 
     @Test
     void rowThatMissedAChangeIsNotAdvanced() {
         reportTransitions(2, 3, "b");
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").getRevision(0)).isOne();
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0)).isOne();
         advanceWithProof(2000);
 
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").rows()).allMatch(row -> row.getValueRevision() == 3);
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows()).allMatch(row -> row.getValueRevision() == 3);
     }
 
     @Test
@@ -76,7 +76,7 @@ class RowCacheTransitionTest {
         reportTransitions(9, 1, "a");
         advanceWithProof(60_000);
 
-        assertThat(lookUpRows(ValueDemand.ALWAYS, "a").getRevision(0)).isOne();
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0)).isOne();
         assertThat(fetchedRowCount).isZero();
     }
 
@@ -84,7 +84,7 @@ class RowCacheTransitionTest {
     void requestThatReportsItsInputsGetsEveryGroup() {
         reportTransitions(1, 2, "b");
 
-        assertThat(lookUpRows(ValueDemand.EVERY_GROUP, "a").hasStaleGroups()).isFalse();
+        assertThat(lookUpRows(GroupDemand.EVERY_GROUP, "a").hasStaleGroups()).isFalse();
     }
 
     @Test
@@ -92,7 +92,7 @@ class RowCacheTransitionTest {
         reportTransitions(1, 2, "b");
         available = false;
 
-        FetchedRows rows = lookUpRows(ValueDemand.EVERY_GROUP, "a");
+        FetchedRows rows = lookUpRows(GroupDemand.EVERY_GROUP, "a");
 
         assertThat(rows.rows()).doesNotContainNull();
         assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
@@ -104,7 +104,7 @@ class RowCacheTransitionTest {
         reportTransitions(1, 2, "b");
         available = false;
 
-        FetchedRows rows = lookUpRows(ValueDemand.ALWAYS, "a", "b");
+        FetchedRows rows = lookUpRows(GroupDemand.REQUIRED_GROUPS, "a", "b");
 
         assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
         assertThat(rows.rows()).as("rows for the models that read only group a").doesNotContainNull();
@@ -112,12 +112,12 @@ class RowCacheTransitionTest {
 
     @Test
     void oldValuesOfAGroupAreNotUsedOnceItIsRequiredAgain() {
-        assertThat(lookUpRows(ValueDemand.ALWAYS).getRevision(0)).isOne();
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS).getRevision(0)).isOne();
         reportTransitions(1, 2, "a");
         available = false;
 
-        assertThat(lookUpRows(ValueDemand.ALWAYS).getRevision(0)).isEqualTo(2);
-        FetchedRows rows = lookUpRows(ValueDemand.ALWAYS, "a");
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS).getRevision(0)).isEqualTo(2);
+        FetchedRows rows = lookUpRows(GroupDemand.REQUIRED_GROUPS, "a");
         assertThat(rows.failedIndexes().cardinality()).isEqualTo(IDS.length);
         assertThat(rows.rows()).allMatch(row -> row.getStaleGroups().contains("a"));
     }
@@ -127,14 +127,15 @@ class RowCacheTransitionTest {
         reportTransitions(1, 2, "b");
         for (long millis = 0; millis < 400; millis += 10) {
             advanceWithProof(millis);
-            assertThat(lookUpRows(ValueDemand.ALWAYS, "a").getRevision(0)).isEqualTo(2);
+            assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0))
+                    .isEqualTo(2);
         }
         advanceWithProof(3000);
 
         assertThat(fetchedRowCount).isBetween(70, 110);
     }
 
-    private FetchedRows lookUpRows(ValueDemand demand, String... groups) {
+    private FetchedRows lookUpRows(GroupDemand demand, String... groups) {
         RequiredGroups requiredGroups = new RequiredGroups(List.of(), List.of(groups), 0);
         return cache.lookUpRows(Scope.CANDIDATE, IDS, requiredGroups, demand, scheduler.getNanoTime())
                 .collectRows();

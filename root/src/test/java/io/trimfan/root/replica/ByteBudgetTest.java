@@ -30,12 +30,12 @@ class ByteBudgetTest {
             saving.close();
         }
         ByteBudget.Account account = budget.openAccount(false, 0);
-        assertThat(account.tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES, HEDGE_BYTES))
+        assertThat(account.tryReserveFrame(REQUIRED_BYTES, 2L * HEDGE_BYTES + ByteBudget.FRAME_HEADER_BYTES))
                 .isTrue();
         assertThat(reserveAllHedges()).isZero();
-        assertThat(budget.openAccount(true, 0).tryReserveFrames(REQUIRED_BYTES, REQUIRED_BYTES))
+        assertThat(budget.openAccount(true, 0).tryReserveFrame(REQUIRED_BYTES, REQUIRED_BYTES))
                 .isTrue();
-        assertThat(budget.openAccount(true, 0).tryReserveFrames(REQUIRED_BYTES, 10_000, REQUIRED_BYTES))
+        assertThat(budget.openAccount(true, 0).tryReserveFrame(REQUIRED_BYTES, 10_000 + REQUIRED_BYTES))
                 .isFalse();
         account.close();
         assertThat(reserveAllHedges()).isEqualTo(2);
@@ -76,7 +76,8 @@ class ByteBudgetTest {
             int requiredBytes = random.nextInt(1000, maxRequiredBytes);
             int reuseBytes = random.nextInt(requiredBytes);
             ByteBudget.Account account = shared.openAccount(random.nextInt(4) > 0, 0);
-            boolean reserved = account.tryReserveFrames(requiredBytes, reuseBytes, requiredBytes);
+            boolean reserved = account.tryReserveFrame(
+                    requiredBytes, (long) reuseBytes + ByteBudget.FRAME_HEADER_BYTES + requiredBytes);
             if (reserved) {
                 account.recordFrame(reuseBytes, requiredBytes);
                 sentTotal += reuseBytes + ByteBudget.FRAME_HEADER_BYTES;
@@ -102,7 +103,7 @@ class ByteBudgetTest {
         long frameCount = 0;
         for (int index = 0; index < 2 * requestCount; index++) {
             ByteBudget.Account account = budget.openAccount(/* firstRouting= */ index % 2 == 0, 0);
-            if (account.isFirstRouting() || account.tryReserveFrames(requiredBytes, requiredBytes)) {
+            if (account.isFirstRouting() || account.tryReserveFrame(requiredBytes, requiredBytes)) {
                 account.recordFrame(requiredBytes, requiredBytes);
                 frameCount++;
             }
@@ -115,14 +116,14 @@ class ByteBudgetTest {
 
     private void sendSmallFrame(int requiredBytes) {
         ByteBudget.Account account = budget.openAccount(true, 0);
-        assertThat(account.tryReserveFrames(requiredBytes, requiredBytes / 10)).isTrue();
+        assertThat(account.tryReserveFrame(requiredBytes, requiredBytes / 10)).isTrue();
         account.recordFrame(requiredBytes / 10, requiredBytes);
         account.close();
     }
 
     private long reserveAllHedges() {
         return IntStream.range(0, 100)
-                .filter(_ -> budget.openAccount(false, 0).tryReserveFrames(REQUIRED_BYTES, HEDGE_BYTES))
+                .filter(_ -> budget.openAccount(false, 0).tryReserveFrame(REQUIRED_BYTES, HEDGE_BYTES))
                 .count();
     }
 }

@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.root.fetch.GroupDemand;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
-import io.trimfan.root.fetch.ValueDemand;
 import io.trimfan.store.feed.ChangeFeed;
 import io.trimfan.store.feed.ServerFeed;
 import java.util.List;
@@ -176,7 +176,8 @@ class ChangeFeedSimulationTest {
             long startNanos = events.getNanoTime();
             long[] ids = random.longs(30, 0, ENTITY_COUNT).toArray();
             RequiredGroups groups = new RequiredGroups(List.of(), List.of(), root.getNanoTime() - PROMISED_BOUND_NANOS);
-            RowLookup lookup = cache.lookUpRows(Scope.CANDIDATE, ids, groups, ValueDemand.ALWAYS, root.getNanoTime());
+            RowLookup lookup =
+                    cache.lookUpRows(Scope.CANDIDATE, ids, groups, GroupDemand.REQUIRED_GROUPS, root.getNanoTime());
             root.schedule(MILLISECONDS.toNanos(80), () -> {
                 FetchedRows rows = lookup.collectRows();
                 for (int index = 0; index < ids.length; index++) {
