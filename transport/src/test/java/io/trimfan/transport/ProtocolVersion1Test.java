@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -62,6 +63,19 @@ class ProtocolVersion1Test {
     @ValueSource(strings = {"cache-query", "reuse-request"})
     void rowReuseOfVersion1IsNotReadAsPayload(String name) throws IOException {
         assertThat(MessageCodec.decode(readGoldenFrame(name))).isEqualTo(new Message.ObsoleteRequest(REQUEST_ID));
+    }
+
+    /** Later roots require a cache report: 13 bytes of fields, and a count of 0 in the body. */
+    @Test
+    void obsoleteAnswerIsNoMissingRowsWithAnEmptyCacheReport() throws IOException {
+        Frame expected = readGoldenFrame("no-missing-rows");
+        Frame frame = MessageCodec.encode(new Message.ObsoleteAnswer(REQUEST_ID));
+
+        assertThat(frame.getType()).isEqualTo(expected.getType());
+        assertThat(ByteBufUtil.hexDump(frame.sliceFields()))
+                .isEqualTo(ByteBufUtil.hexDump(expected.sliceFields()) + "00".repeat(13));
+        assertThat(ByteBufUtil.getBytes(frame.body().buffer())).containsExactly(0, 0);
+        frame.release();
     }
 
     static List<Arguments> listMessages() {

@@ -94,6 +94,18 @@ class ResidentByteBoundTest {
         assertByteBound(8, () -> candidates.drawCandidateIds(CANDIDATES_PER_REQUEST));
     }
 
+    @Test
+    void boundHoldsWhenNoTableFits() {
+        cluster.tableBytes = 16 << 10;
+        deployVectorModel(512);
+        scheduleWrites(10);
+
+        assertByteBound(5, () -> candidates.drawCandidateIds(CANDIDATES_PER_REQUEST));
+
+        assertThat(cluster.leaves.values())
+                .noneMatch(leaf -> leaf.models().getState().tables().errors().isEmpty());
+    }
+
     /** The stream has the features of both versions, and most requests need only a hundredth of them. */
     @Test
     void boundHoldsWhenAnotherVersionReadsFarMore() {

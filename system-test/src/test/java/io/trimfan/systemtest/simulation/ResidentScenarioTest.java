@@ -444,6 +444,20 @@ class ResidentScenarioTest {
         assertThat(fixture.streamedRows.count("p2-0")).isBetween(4, 30);
     }
 
+    @Test
+    void rowsStayResidentThroughBackfillsAndRestartsOfRoots() {
+        startCluster();
+
+        for (int round = 0; round < 10; round++) {
+            cluster.store.backfillGroup(candidates.getDefaultLayout().getGroup());
+            candidates.restartRoot(round % 2);
+            fixture.runCompleteTraffic(1000);
+        }
+
+        LeafBytes bytes = LeafBytes.of(cluster.leaves.get("p2-0"));
+        assertThat(bytes.received() / bytes.required()).isLessThan(0.7);
+    }
+
     private void startCluster() {
         fixture.startPublishers(_ -> true);
         fixture.removeLatencyOutliers();

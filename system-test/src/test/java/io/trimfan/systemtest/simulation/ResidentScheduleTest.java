@@ -54,7 +54,6 @@ class ResidentScheduleTest {
                 SCHEDULE_COUNT,
                 seed -> new Schedule(seed).run().forEach(path -> scheduleCountByPath.merge(path, 1, Integer::sum)));
 
-        System.out.println(scheduleCountByPath);
         if (!Schedules.isReplay()) {
             assertThat(List.of(
                             "unavailable rows",
