@@ -27,6 +27,10 @@ the operator has removed with `--force`. So all of its versions count as withdra
 
 **Wrong guess.** The first scenario test of K522 passed without the fix: `SimulatedRegistry` gave roots every deployment, which `ClusterWatcher` does not. It now does the same.
 
+**A minimum grace period was wrong.** A root at first granted 1 s however late it heard of a change, so that leaves could activate a loaded target. An independent tester (a model)
+paused a real root for 33 s across a rollback, with one stale and one paused leaf. It then gave 14 responses of the withdrawn version, for 0.9 s. Without the minimum it gave none, and
+a root that had lacked the registry for over a minute had 1 incomplete response in 641, during 6 deployments and 6 rollbacks. One run each. `PermittedVersionsTest` covers it.
+
 **Tests.** In `FaultScenarioTest`: `shortPauseOfTheCurrentLeafDoesNotFailOverToAStaleOne`, which now pauses 30 s after the rollback instead of 9 s, and the five tests after it.
 
 **Cost.** Within the grace period, a short pause still selects a stale leaf. A load of over 24 s makes a partition missing, as does any load for a root that starts during it.

@@ -21,9 +21,6 @@ public final class PermittedVersions {
      */
     private static final long GRACE_NANOS = SECONDS.toNanos(29);
 
-    /** However late a root hears of a change, leaves get this long to activate a version that they have loaded. */
-    private static final long MIN_GRACE_NANOS = SECONDS.toNanos(1);
-
     /** A change has reached a root that stays connected for this long afterwards. */
     private static final long MAX_DELIVERY_NANOS = SECONDS.toNanos(5);
 
@@ -73,7 +70,7 @@ public final class PermittedVersions {
         Map<String, Deployment> current = deployments.stream()
                 .filter(deployment -> assignedModels.contains(deployment.model()))
                 .collect(toUnmodifiableMap(Deployment::model, deployment -> deployment));
-        long endNanos = nowNanos + Math.max(MIN_GRACE_NANOS, synchronizedNanos + GRACE_NANOS - nowNanos);
+        long endNanos = synchronizedNanos + GRACE_NANOS;
         List<Superseded> superseded = new ArrayList<>(state.superseded);
         superseded.removeIf(entry -> nowNanos - entry.endNanos >= 0);
         state.current.values().stream()
