@@ -34,3 +34,27 @@ the stream.
 
 **The index holds only rows, never absences.** A row is resident for a request if its shape has every candidate feature that a leaf reads. Any other
 row, an unknown ID, a row past its expiry time and the root's own recent writes take the existing path through the cache, and travel inline.
+
+**A leaf pays for its stream from what its frames save.** Crediting plain frames with the bytes that they would have saved was the first idea, and gives a ratio of 1.4 at one request per
+second. So a paused leaf resumes only on real savings, or on a bounded credit. Roots prefer replicas that hold the rows, so they tell a paused one what it would have been asked for.
+
+## Wrong guesses
+
+- That a request with a caller's candidate feature could stay plain for now. With the store down, its resident rows then failed, which the promise check caught. Those features are now columns.
+- That proofs only advance. After a failover a standby can be a batch behind, and a root would have forgotten its own write.
+- That one overlapped guess per row makes the index cheap. At a load of 0.7, following each collision alone was 9% of a root's Java samples. Advancing all lookups together removed that
+  method from the profile, but with 10 million rows the lookup is still 27% ([the quarter](quarter-on-resident-rows.md)). The two forms were not timed side by side.
+
+## An upgrade under load
+
+A cluster of 6331c605 with 2 roots, 4 partitions of 2 leaves and 30,000 posts was upgraded by the changelog's steps during 300 s at 40 requests/s. All 11,969 responses were complete, with no wrong score. While old roots
+sent to new leaves, those received 1.03 times their required bytes, and the worst second had 488 kB per request against 72 kB afterwards. The capacity meanwhile was not measured.
+
+## Found on the way
+
+With another order of simulated events, `OverloadTest`'s case of a slow store and a 500 ms deadline completed 153 requests in its second second, where it requires 168. That is admission, which resident rows did not change.
+The test keeps its original order.
+
+## Not built
+
+Leaves that load from each other, a resident set smaller than the store, and a partial table for a rollback's target. The mirrors' last commit is 6331c605.

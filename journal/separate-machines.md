@@ -536,3 +536,50 @@ that were sampled. Both warm-ups have included a version switch since, and that 
 - **The store check passed again** on cluster 9, with a0e5a35 and the main job's rows on one shard. In 330 s it had a power loss of one node and two of all,
   three kinds of partition, an old disk while another node lagged and the third was dead, and an empty disk. None of 60,461 acknowledged changes was lost, and
   none of 1.0 million scores was stale.
+
+## The last figures with row caches
+
+These stood in the manual until resident rows replaced that design.
+
+A test cluster has **112 serving cores** or fewer: 40 leaf machines of 2 cores with two leaves each, one store shard on 3 machines of 4 cores,
+and either 5 roots of 4 cores or 2 roots of 8. The registry and the drivers have machines of their own. All are AMD EPYC virtual machines on shared hosts,
+whose speeds differ by up to a factor of 2. Traffic passes through tunnels with an MTU of 60,000 bytes and a round trip of 2 ms or more.
+
+Each row is one `bench drive` run of the main benchmark: over 60,000 requests, with rollouts and updates, default settings and the 120 ms deadline.
+Each letter is a newly started cluster, whose run began 60 s after its first request. Cluster A ran commit 980367b, B cf17340, C f3eb29d
+and D 2996646. All precede 0.2.0, and no later build has been measured on separate machines. Because the machines' speed
+drifts, a *roofline* program ran for 12 s before and after. It only sends 25 kB to each partition, and a request of it is late after 100 ms.
+No run had a wrong score, a silent partial response or a stale row.
+
+| Cluster | Roots | Requests per second | Complete | p50 / p99, ms | Roofline: p50 / p99, late | Fetch p50 / p99, ms | Machine CPU per request: roots, leaves, store |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| A | 5 | 800 | 99.85% | 27 / 89 | 17 / 49, 0.09% | 5.9 / 30 | 10, 28, 3 ms |
+| A, the next run | 5 | 800 | **99.97%** | 28 / 70 | | 5.8 / 23 | |
+| B | 2 | 400 | 98.32% | 27 / 132 | 20 / 84, 2.1% | 6.5 / 44 | 11, 34, 4 ms |
+| C | 2 | 400 | **99.92%** | 23 / 68 | 13 / 35, 0% | 5.6 / 24 | 10, 35, 5 ms |
+| D | 2 | 400 | **99.92%** | 24 / 79 | 12 / 47, 0.04% | 5.2 / 24 | 10, 37, 4 ms |
+
+Roots sent 0.92 to 0.97 MB per request, and at most 1.2 MB in any second. Leaves answered 99.98% of the frames or more in one exchange, and roots read
+0.10 to 0.12 rows from the store per candidate.
+
+**Use many small roots.** A root is limited by its network link, not by its cores. Two roots are close to that limit at 400 requests per second,
+so one slow root machine makes responses late. With five, the client moves its traffic to the others.
+
+Other designs ran one after the other on one badly contended cluster with 2 roots, whose speed drifted meanwhile. Runs at 60 per second or less
+lasted 15 to 21 s.
+
+| Design | MB per request | Complete, by requests per second |
+| --- | ---: | --- |
+| Row reuse, in a build shortly before those above (before 14e3e7c) | 1.0 | 77% at 400, while 24% of the roofline's requests were late; later 93% at 500 |
+| Row reuse in 0.1.0-SNAPSHOT (03afeb0) | 1.4 | 60% at 400 |
+| `--row-reuse off` | 11 | 98% at 20 and at 60 |
+| The [first version](baseline.md), with plain frames | | 94% at 20, 66% at 60 |
+| The [stock gRPC design](../docs/benchmarks.md#the-stock-grpc-design), without a store or client | 10.4 | 100% at 20, 90% at 40, 83% at 60; at most 133 per second without a deadline |
+
+Two operations need spare capacity:
+
+- **A rollout** sends only the added features of the rows that leaves hold. Promoting every model at once still takes about 50% more CPU time on
+  leaves and 60% more on roots for 5 s. If a version shares few candidate features with the old one, run a canary on half of the leaves first.
+  On cluster B, `mass-rollout.json` sent 1.02 MB per request in its worst second, and was 99.5% complete.
+- **A backfill of a group that models read** makes every root read those rows again and send them to its leaves, so
+  [limit its rate](../docs/features.md#backfills).

@@ -11,6 +11,10 @@ run unless it says otherwise.
 | **Quarter** | `workloads/ten-million.json` at up to 7,500 requests/s | At most 550 cores. Here 36 roots, 80 leaves and 9 store nodes of 4 cores each, and 7 drivers. |
 | **Full size** | The same at 30,000 requests/s, with 150 roots | At most 2,048 cores, drivers included. For example, 150 roots and 280 leaves of 4 cores, and 328 cores for the rest. |
 
+## Resident rows
+
+[The quarter on resident rows](quarter-on-resident-rows.md) has the current tables.
+
 ## Commit 6331c605: row caches and mirrors
 
 This commit never ran at full size, because the quarter already failed at 3,000 requests/s. The quarter's runs shared one cluster, with

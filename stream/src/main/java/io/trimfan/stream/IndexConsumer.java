@@ -68,6 +68,7 @@ final class IndexConsumer implements StreamConsumer {
     private void deliverEntries(IndexCodec.Entries entries) {
         if (entries.header().ordinalCount() > ordinalCount) {
             ordinalCount = entries.header().ordinalCount();
+            state.getBatches().reserveOrdinals(ordinalCount);
             listener.onOrdinalCount(ordinalCount);
         }
         if (!closed) {

@@ -91,6 +91,7 @@ final class RowConsumer implements StreamConsumer {
         listener.onBytes(frameLength);
         if (header.ordinalCount() > ordinalCount && !closed) {
             ordinalCount = header.ordinalCount();
+            state.getBatches().reserveOrdinals(ordinalCount);
             listener.onOrdinalCount(ordinalCount);
         }
         if (!closed) {

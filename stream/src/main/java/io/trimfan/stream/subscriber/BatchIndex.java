@@ -23,9 +23,7 @@ public final class BatchIndex {
     }
 
     public void setBatch(int ordinal, int batch) {
-        if (ordinal >= levels[0].length) {
-            reserveOrdinals(ordinal + 1);
-        }
+        reserveOrdinals(ordinal + 1);
         int index = ordinal;
         int maximum = batch;
         for (int level = 0; level < LEVEL_COUNT && levels[level][index] != maximum; level++) {
@@ -69,8 +67,12 @@ public final class BatchIndex {
         return Arrays.stream(levels[LEVEL_COUNT - 1]).max().orElse(0);
     }
 
-    private void reserveOrdinals(int ordinalCount) {
-        int length = ordinalCount + ordinalCount / 4;
+    /** Growing in steps during a load would leave four times the final size as garbage, which costs a leaf a full collection. */
+    public void reserveOrdinals(int ordinalCount) {
+        if (ordinalCount <= levels[0].length) {
+            return;
+        }
+        int length = ordinalCount + ordinalCount / 8;
         for (int level = 0; level < LEVEL_COUNT; level++) {
             length = Math.ceilDiv(length, FANOUT);
             levels[level] = Arrays.copyOf(levels[level], length * FANOUT);
