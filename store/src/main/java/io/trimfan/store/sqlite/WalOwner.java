@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,24 +53,36 @@ final class WalOwner {
             if (record.equals(createRecord(file, record.contains("@")))) {
                 return;
             }
-            // It may belong to another user.
-            Files.delete(getRecordFile(file));
         } catch (NoSuchFileException _) {
             // This is the log's first process.
         }
-        // Without creation times, Java reports the modification time instead.
-        Files.setLastModifiedTime(Files.writeString(getRecordFile(file), ""), FileTime.fromMillis(0));
-        boolean hasTimes =
-                !Files.getAttribute(getRecordFile(file), "creationTime").equals(FileTime.fromMillis(0));
-        writeRecord(file, hasTimes);
+        writeRecord(file, hasCreationTimes(file));
     }
 
+    private static boolean hasCreationTimes(Path file) throws IOException {
+        Path probeFile = createTemporaryFile(file);
+        try {
+            // Without creation times, Java reports the modification time instead.
+            Files.setLastModifiedTime(probeFile, FileTime.fromMillis(0));
+            return !Files.getAttribute(probeFile, "creationTime").equals(FileTime.fromMillis(0));
+        } finally {
+            Files.delete(probeFile);
+        }
+    }
+
+    /** Replaces the record atomically, because other processes may be opening the store, also as other users. */
     static void writeRecord(Path file, boolean hasTimes) throws IOException {
-        Files.writeString(getRecordFile(file), createRecord(file, hasTimes));
-        // Every user of the database must be able to read it, whatever this process's umask and user are.
-        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-        permissions.addAll(PosixFilePermissions.fromString("r--r--r--"));
-        Files.setPosixFilePermissions(getRecordFile(file), permissions);
+        Path temporaryFile = createTemporaryFile(file);
+        try {
+            Files.writeString(temporaryFile, createRecord(file, hasTimes));
+            // Every user of the database must be able to read it, whatever this process's umask and user are.
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+            permissions.addAll(PosixFilePermissions.fromString("r--r--r--"));
+            Files.setPosixFilePermissions(temporaryFile, permissions);
+            Files.move(temporaryFile, getRecordFile(file), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
         Files.deleteIfExists(getLinkFile(file));
         if (!hasTimes) {
             reserveInode(file);
@@ -109,6 +122,11 @@ final class WalOwner {
     /** Inode numbers are reused, and the device number of a file key can change with each mount. */
     private static String identifyFile(Path path, boolean hasTime) throws IOException {
         return Files.getAttribute(path, "unix:ino") + (hasTime ? "@" + Files.getAttribute(path, "creationTime") : "");
+    }
+
+    private static Path createTemporaryFile(Path file) throws IOException {
+        Path recordFile = getRecordFile(file);
+        return Files.createTempFile(recordFile.resolveSibling("."), recordFile.getFileName() + "-", null);
     }
 
     private static Path getWalFile(Path file) throws IOException {

@@ -9,6 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +63,28 @@ class WalOwnerTest {
         WalOwner.recordOwner(file);
 
         assertThat(Files.getPosixFilePermissions(recordFile)).isEqualTo(Files.getPosixFilePermissions(file));
+    }
+
+    @Test
+    void concurrentOpenersLeaveOneValidRecord() throws Exception {
+        Callable<Void> opener = () -> {
+            WalOwner.recordOwner(file);
+            return null;
+        };
+        try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+            for (int round = 0; round < 200; round++) {
+                Files.delete(file.resolveSibling("live.db-wal-owner"));
+                for (Future<Void> result : executor.invokeAll(Collections.nCopies(4, opener))) {
+                    result.get();
+                }
+            }
+        }
+
+        assertThat(file.getParent().toFile().list())
+                .filteredOn(name -> !name.endsWith("-link"))
+                .containsExactlyInAnyOrder("live.db", "live.db-wal", "live.db-wal-owner");
+        recreateFile(file);
+        assertThatThrownBy(() -> WalOwner.checkOwner(file)).hasMessageContaining("live.db-wal is the log of");
     }
 
     @Test
