@@ -8,7 +8,7 @@ next start, the guard takes that record as its floors, provided that the disk ha
 
 ## The argument
 
-An *incarnation* is a replica from its opening to its end. The guard's [three rules](../store-server/src/main/java/io/trimfan/storeserver/raft/VoteGuard.java) are safe with any floors that
+An *incarnation* is a replica from its opening to its end. The guard's three rules, in `VoteGuard`, are safe with any floors that
 are at or after every term and entry of the node's earlier incarnations. So it suffices that a record has that property when it is used.
 
 1. **A record covers its own incarnation.** The node first seals its guard, and waits for the requests that have passed it. It must then be a follower, so
