@@ -31,7 +31,7 @@ final class GroupRows {
     private final List<Run> runs = new ArrayList<>(1);
     private final @Nullable Row[] storedRows;
 
-    // Filled on first use, because a reuse payload reads few rows, and the others may have no values.
+    // Filled on first use, because a resident payload reads few rows, and the others may have no values.
     private byte[][] arrays = new byte[0][];
     private int[] offsets = new int[0];
 
