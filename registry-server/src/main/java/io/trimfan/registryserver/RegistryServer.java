@@ -3,6 +3,7 @@ package io.trimfan.registryserver;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -100,6 +101,8 @@ public final class RegistryServer implements AutoCloseable {
     public void close() {
         isClosed = true;
         initializer.interrupt();
+        // It may still be changing files in the data directory, which the next member can own once this returns.
+        Uninterruptibles.joinUninterruptibly(initializer);
         adminServer.close();
         snapshotPurger.shutdown();
         peer.shutdown();
@@ -126,7 +129,7 @@ public final class RegistryServer implements AutoCloseable {
     private void runInitializer() {
         try {
             EpochTrigger handledTrigger = null;
-            while (true) {
+            while (!isClosed) {
                 if (peer.isServing()) {
                     EpochTrigger trigger = new EpochTrigger(peer.getCurrentEpoch(), listEpochReports());
                     // A follower of a paused leader still counts as serving, so an override needs a proof of the
@@ -136,8 +139,8 @@ public final class RegistryServer implements AutoCloseable {
                             || tryInitializeCluster(trigger.leaderEpoch())) {
                         handledTrigger = trigger;
                         recordCommittedCluster();
-                        isInitialized = true;
                         new CreationRequest(options.dataDirectory()).deleteFile();
+                        isInitialized = true;
                         if (peer.isServing() && (isOverridden || !override.isPresent())) {
                             override.deleteFile();
                         }
