@@ -21,6 +21,7 @@ are at or after every term and entry of the node's earlier incarnations. So it s
      gets a third token.
    - If the witness is no longer a voter, or the node has become a listener, the voters have changed. The stopped node had one set of voters, the same as the witness. Without the stopped node,
      a majority of that set includes the witness, so its log has the change. It drops the record after any change of the members.
+   - An incarnation of an earlier release polls without naming itself. So any poll of that release makes the witness drop every record and token.
    - A witness that restarts, or reopens its replica, has no records.
 
 The comparison with the disk is not needed for safety, since the floors alone keep an old disk from breaking a promise. It keeps the guarantee simple: an
@@ -43,7 +44,12 @@ An override of the guard is outside the argument, as it is outside the guard's.
 
 `VoteGuardTest` runs the real guard and witness in its model of Raft, over 20,000 schedules with clean restarts, crashes, one reverting disk, and delayed or lost polls and records.
 None breaks a safety property or delivers an outdated record, and all commit again. The check for outdated records came second: with Raft's properties alone, the
-model missed both of the wrong designs above, because an outdated record does harm only with an old disk and a lagging voter at once. The model has no changes of the voters, which `StopWitnessTest` covers by examples only. `CleanRestartTest` and the
-store check's `RESTART_BESIDE_LOST_VOTER` use real nodes.
+model missed both of the wrong designs above, because an outdated record does harm only with an old disk and a lagging voter at once. The model does not change the voters, so only the
+examples in `StopWitnessTest` cover such changes. `CleanRestartTest` and the store check's `RESTART_BESIDE_LOST_VOTER` run the clean restart on real nodes.
 
-**Still waiting for both voters:** a crash, a stop as a candidate or as a leader that could not hand over, and a restart of the witness before the node returns.
+A separate check ran real processes under load: a clean restart, more writes while the third voter was cut off, a disk copy from the earlier stop, and then the
+witness's death. The guard stayed closed, unless the node had run release 6331c605 in between: that release's polls left the record in place, and the store check reported
+lost writes. A downgrade is unsupported, but nothing refuses it during a rolling upgrade, so such a poll now voids every record.
+
+**Still waiting for both voters:** a crash, a stop as a candidate or as a leader that could not hand over, a restart of the witness before the node returns, a delayed poll of an
+older incarnation that takes the record, and any restart while a node of an earlier release polls the witness.

@@ -234,10 +234,11 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     PeerState getPeerState() {
-        return handlePoll(new byte[0]);
+        return handlePoll(null);
     }
 
-    PeerState handlePoll(byte[] body) {
+    /** @param body null if this node reads its own state */
+    PeerState handlePoll(byte @Nullable [] body) {
         RaftReplica current = replica;
         // A replica that fails to open may hold the only copy of a write. Reporting its log as empty would lower
         // the other voters' floors, so it reports none, and counts as down.
@@ -252,7 +253,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                 ChangeRule.VERSION,
                 monitor.findSilenceMs(status.leaderId()),
                 directory.isCreationPending(),
-                current == null ? null : current.getCleanRestart().handlePoll(body));
+                current == null || body == null
+                        ? null
+                        : current.getCleanRestart().handlePoll(body));
     }
 
     NodeStatus getStatus() {

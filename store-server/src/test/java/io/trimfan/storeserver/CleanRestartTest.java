@@ -5,6 +5,9 @@ import static io.trimfan.storeserver.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.trimfan.node.Credentials;
+import io.trimfan.storeserver.peer.PeerClient;
+import io.trimfan.storeserver.peer.PeerMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,10 +42,35 @@ final class CleanRestartTest {
             store.stopNodes(follower);
             store.restoreDisk(follower);
             store.startNodes(follower);
-            await().during(Duration.ofSeconds(2))
-                    .atMost(TestStore.TIMEOUT)
-                    .until(() -> store.getStatus(follower).detail().equals("the vote guard is waiting for nodes [3]"));
+            awaitClosedGuard(store, follower);
         }
+    }
+
+    /** A downgraded node opens its guard with such a poll, and may then acknowledge entries that the record lacks. */
+    @Test
+    void afterAPollOfAnEarlierReleaseTheRestartWaitsForBothVoters(@TempDir Path directory) throws IOException {
+        try (TestStore store = new TestStore(directory, 3);
+                PeerClient client = new PeerClient(Credentials.NONE)) {
+            store.startAll();
+            store.stopNodes(3);
+            writeRows(store.getReplica(1), ROW_COUNT, 1);
+            int leader = store.awaitLeader();
+            int follower = 3 - leader;
+            awaitCurrentToken(store, follower);
+            store.stopNodes(follower);
+
+            var _ = client.call(
+                    store.getOptions(leader).self(), null, PeerMethod.GET_STATE, new byte[0], TestStore.TIMEOUT);
+
+            store.startNodes(follower);
+            awaitClosedGuard(store, follower);
+        }
+    }
+
+    private static void awaitClosedGuard(TestStore store, int nodeId) {
+        await().during(Duration.ofSeconds(2))
+                .atMost(TestStore.TIMEOUT)
+                .until(() -> store.getStatus(nodeId).detail().equals("the vote guard is waiting for nodes [3]"));
     }
 
     /** A node with a new proof has polled the other voter since that one's restart. */

@@ -23,6 +23,8 @@ public final class CleanRestart {
     private static final Logger LOG = LoggerFactory.getLogger(CleanRestart.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    static final byte[] POLL_BODY_WITHOUT_REPLICA = Json.toBytes(Poll.WITHOUT_REPLICA);
+
     private record Witness(int nodeId, UUID token) {}
 
     private final int nodeId;
@@ -89,10 +91,10 @@ public final class CleanRestart {
     }
 
     public @Nullable Reply handlePoll(byte[] body) {
-        return body.length == 0
-                ? null
-                : ownWitness.handlePoll(
-                        Json.parse(PeerState.MAPPER, body, Poll.class, "the poll of a store node"), getConfiguration());
+        Poll poll = body.length == 0
+                ? Poll.EARLIER_RELEASE
+                : Json.parse(PeerState.MAPPER, body, Poll.class, "the poll of a store node");
+        return ownWitness.handlePoll(poll, getConfiguration());
     }
 
     public byte[] handleDeposit(byte[] body) {

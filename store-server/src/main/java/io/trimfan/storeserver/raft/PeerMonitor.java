@@ -77,8 +77,9 @@ public final class PeerMonitor {
      * version. Passes each response to {@code replica}, if one is open.
      */
     public void startRound(NodeIdentity identity, Supplier<PeerState> ownState, @Nullable RaftReplica replica) {
-        byte[] pollBody =
-                replica == null ? new byte[0] : replica.getCleanRestart().getPollBody();
+        byte[] pollBody = replica == null
+                ? CleanRestart.POLL_BODY_WITHOUT_REPLICA
+                : replica.getCleanRestart().getPollBody();
         long startNanos = System.nanoTime();
         Map<Integer, LogState> states = new ConcurrentHashMap<>();
         Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
@@ -254,7 +255,8 @@ public final class PeerMonitor {
     private void fetchStates(List<StoreMember> members, Map<UUID, PeerState> statesByDiskId) {
         members.stream()
                 .filter(member -> member.id() != options.self().id())
-                .map(member -> CompletableFuture.supplyAsync(() -> fetchState(member, new byte[0]), Tasks.EXECUTOR))
+                .map(member -> CompletableFuture.supplyAsync(
+                        () -> fetchState(member, CleanRestart.POLL_BODY_WITHOUT_REPLICA), Tasks.EXECUTOR))
                 .toList()
                 .forEach(response -> response.join().ifPresent(state -> statesByDiskId.put(state.diskId(), state)));
     }

@@ -47,7 +47,7 @@ public record PeerState(
 
     /** Blocks, and throws if {@code member} does not respond. */
     public static PeerState fetch(PeerClient client, StoreMember member) {
-        return fetch(client, member, new byte[0]);
+        return fetch(client, member, CleanRestart.POLL_BODY_WITHOUT_REPLICA);
     }
 
     static PeerState fetch(PeerClient client, StoreMember member, byte[] pollBody) {

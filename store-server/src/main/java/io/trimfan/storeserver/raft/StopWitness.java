@@ -19,11 +19,17 @@ import org.jspecify.annotations.Nullable;
  *       witness, whether it uses the record or reads both voters.
  *   <li>The first poll of another incarnation takes the record, and changes the token, which voids a record that is still in transit.
  *   <li>While that voter is stopped, the voters can change only through the witness's log. A change voids the record.
+ *   <li>An incarnation of an earlier release does not name itself, so any poll of that release voids every record and token.
  * </ol>
  */
 public final class StopWitness {
-    /** The body of a replica's polls. Both fields are null in the poll of an earlier release. */
-    public record Poll(@Nullable Integer nodeId, @Nullable UUID incarnationId) {}
+    /** The body of a poll. */
+    public record Poll(@Nullable Integer nodeId, @Nullable UUID incarnationId) {
+        static final Poll EARLIER_RELEASE = new Poll(null, null);
+
+        /** From a caller that passes the response to no guard. */
+        static final Poll WITHOUT_REPLICA = new Poll(null, new UUID(0, 0));
+    }
 
     /**
      * The response to a {@link Poll}.
@@ -52,7 +58,11 @@ public final class StopWitness {
     /** Returns null unless the poll is from a voter. */
     synchronized @Nullable Reply handlePoll(Poll poll, Configuration configuration) {
         sessionsByNodeId.keySet().removeIf(nodeId -> !isVoter(nodeId, configuration));
-        if (poll.nodeId == null || poll.incarnationId == null || !isVoter(poll.nodeId, configuration)) {
+        if (poll.incarnationId == null) {
+            sessionsByNodeId.clear();
+            return null;
+        }
+        if (poll.nodeId == null || !isVoter(poll.nodeId, configuration)) {
             return null;
         }
         Session session = sessionsByNodeId.get(poll.nodeId);

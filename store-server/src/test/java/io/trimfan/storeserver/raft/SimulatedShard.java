@@ -228,7 +228,7 @@ final class SimulatedShard {
             Map<Integer, LogState> states = new HashMap<>(Map.of(id, getState()));
             Poll poll = new Poll(id, incarnationId);
             boolean claims = rules.contains(Rule.CLAIM) || random.nextBoolean();
-            callOthers(other -> other.handlePoll(claims ? poll : new Poll(null, null)), (other, response) -> {
+            callOthers(other -> other.handlePoll(claims ? poll : Poll.WITHOUT_REPLICA), (other, response) -> {
                 LogState state = response.state;
                 states.put(other.id, state);
                 if (response.reply != null) {

@@ -43,6 +43,25 @@ final class StopWitnessTest {
     }
 
     @Test
+    void pollOfAnEarlierReleaseVoidsTheRecordAndTheToken() {
+        assertThat(witness.handleDeposit(deposit, VOTERS)).isTrue();
+
+        assertThat(witness.handlePoll(Poll.EARLIER_RELEASE, VOTERS)).isNull();
+
+        assertThat(witness.handleDeposit(deposit, VOTERS)).isFalse();
+        assertThat(sendPoll(2, VOTERS).previousStop()).isNull();
+    }
+
+    @Test
+    void pollWithoutAReplicaLeavesTheRecord() {
+        assertThat(witness.handleDeposit(deposit, VOTERS)).isTrue();
+
+        assertThat(witness.handlePoll(Poll.WITHOUT_REPLICA, VOTERS)).isNull();
+
+        assertThat(sendPoll(2, VOTERS).previousStop()).isEqualTo(STOP);
+    }
+
+    @Test
     void changeOfTheMembersVoidsTheRecordEvenIfItIsUndone() {
         assertThat(witness.handleDeposit(deposit, VOTERS)).isTrue();
 
