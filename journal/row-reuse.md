@@ -271,7 +271,7 @@ whose frames are plain makes every request for its partition fetch all values. I
 
 ## Commit f3eb29d on one machine
 
-[performance.md](../docs/performance.md#goodput) has the confirmed rates. These are all runs of the main job, in order, on an otherwise idle 32-vCPU machine.
+`docs/performance.md` of commit 6331c605 has the confirmed rates. These are all runs of the main job, in order, on an otherwise idle 32-vCPU machine.
 No answer was wrong. The last column is how long the virtual CPUs waited for the host's.
 
 | Run | Rates that failed, and % complete | Result | Wait, s |
