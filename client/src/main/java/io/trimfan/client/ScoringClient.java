@@ -169,7 +169,10 @@ public final class ScoringClient implements AutoCloseable {
 
     private static long countScores(ScoreResponse response) {
         return response.getResultsList().stream()
-                .mapToLong(result -> result.getScoresCount() - result.getUnscoredCount())
+                .mapToLong(result -> (result.getOutputsCount() == 0
+                                ? result.getScoresCount()
+                                : result.getOutputs(0).getScoresCount())
+                        - result.getUnscoredCount())
                 .sum();
     }
 

@@ -218,13 +218,19 @@ public final class LeafSession implements LinkListener {
         }
         LoadedModel model = state.activeModel();
         if (previous == null || !Objects.equals(model, previous.activeModel())) {
-            getLink().send(model == null ? new Withdrawal() : model.getAnnouncement());
+            getLink().send(model == null || !isReadableByRoot(model) ? new Withdrawal() : model.getAnnouncement());
         }
         LoadedModel standby = state.standbyModel();
         if (protocolVersion >= Message.STANDBY_PROTOCOL_VERSION
                 && !Objects.equals(standby, previous == null ? null : previous.standbyModel())) {
-            getLink().send(new Message.Standby(standby == null ? null : standby.getStandbyAnnouncement()));
+            getLink()
+                    .send(new Message.Standby(
+                            standby == null || !isReadableByRoot(standby) ? null : standby.getStandbyAnnouncement()));
         }
+    }
+
+    private boolean isReadableByRoot(LoadedModel model) {
+        return model.getOutputCount() == 1 || protocolVersion >= Message.OUTPUTS_PROTOCOL_VERSION;
     }
 
     private void handleRequest(ScoreRequest request, int frameLength, ServingState state) {
@@ -323,18 +329,19 @@ public final class LeafSession implements LinkListener {
 
     private Message createReply(
             ScoreRequest request, LoadedModel model, float[] scores, long requiredBytes, long startNanos) {
-        if (scores.length != request.rowCount()) {
+        if (scores.length != model.getOutputCount() * request.rowCount() || !isReadableByRoot(model)) {
             // A root takes EXPIRED before the timeout for a step of the clock, and closes the connection.
             return rejectRequest(request, RejectionReason.NOT_SERVING);
         }
         ModelVersion name = model.getName();
-        metrics.recordScores(name, scores.length, getNanoTime() - startNanos);
+        metrics.recordScores(name, request.rowCount(), getNanoTime() - startNanos);
         return new ScoreReply(
                 request.requestId(),
                 name.model(),
                 name.version(),
                 model.getSignature().getId(),
                 scores,
+                model.getOutputNames(),
                 protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos),
                 protocolVersion < Message.QUEUE_TIME_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos),
                 Ints.saturatedCast(requiredBytes));

@@ -18,6 +18,7 @@ import io.trimfan.resident.warmup.ResidentWarmUp;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,7 @@ public final class LoadedModel {
     private final UnseenStringCounter stringCounter;
     private final Announcement announcement;
     private final Signature signature;
+    private final List<String> outputNames;
     private final CompiledModel compiledModel;
     // Unlike a ThreadLocal, this lets the scratch memory be collected together with the model.
     private final Map<Thread, ThreadScorer> scorers = new ConcurrentHashMap<>();
@@ -49,6 +51,7 @@ public final class LoadedModel {
         this.digest = digest;
         signature = model.getSignature();
         announcement = new Announcement(lastVersionId.incrementAndGet(), name.model(), name.version(), signature);
+        outputNames = model.getOutputNames().size() > 1 ? model.getOutputNames() : List.of();
         compiledModel = CompiledModel.compile(model);
         stringCounter = new UnseenStringCounter(model);
     }
@@ -89,6 +92,15 @@ public final class LoadedModel {
         return signature;
     }
 
+    /** Returns no names for a model with one output. */
+    List<String> getOutputNames() {
+        return outputNames;
+    }
+
+    int getOutputCount() {
+        return Math.max(1, outputNames.size());
+    }
+
     /** Returns whether the JIT compiled the scorer before the warm-up's timeout, so that no kernel allocates its vectors. */
     boolean warmUp(boolean expectsRowReuse) {
         if (!compiledModel.warmUp()) {
@@ -101,7 +113,7 @@ public final class LoadedModel {
         try (ResidentWarmUp resident = new ResidentWarmUp(signature)) {
             return compiledModel.warmUpWordKernels()
                     && resident.compileKernels(batch -> {
-                        float[] scores = new float[batch.getRowCount()];
+                        float[] scores = new float[getOutputCount() * batch.getRowCount()];
                         scorer.scoreBatch(batch, scores);
                         return scores;
                     });
@@ -121,7 +133,7 @@ public final class LoadedModel {
 
     float[] scoreBatch(TiledBatch batch, LeafMetrics metrics, long nowNanos) {
         ThreadScorer threadScorer = getThreadScorer();
-        float[] scores = new float[batch.getRowCount()];
+        float[] scores = new float[getOutputCount() * batch.getRowCount()];
         threadScorer.scorer.scoreBatch(batch, scores);
         if (stringCounter.hasStringFeatures() && threadScorer.claimInterval(nowNanos / STRING_COUNT_INTERVAL_NANOS)) {
             stringCounter.countStrings(

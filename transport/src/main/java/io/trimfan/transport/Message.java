@@ -11,6 +11,7 @@ import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.Topology;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public sealed interface Message {
 
     /** The first protocol version with {@link TableStatus}, which a resident payload and a {@link Demand} require. */
     int RESIDENT_PROTOCOL_VERSION = 8;
+
+    /** The first protocol version in which a reply can have several outputs. */
+    int OUTPUTS_PROTOCOL_VERSION = 8;
 
     /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
     int ANY_VERSION = 0;
@@ -213,6 +217,8 @@ public sealed interface Message {
     /**
      * The scores of a request, with the version that computed them and that version's signature.
      *
+     * @param scores each output's score of every row, one output after another
+     * @param outputNames empty for a model with one output
      * @param scoringNanos the time that the model took, or 0 before protocol version 3
      * @param queueNanos the time that the frame waited for the leaf's thread, or 0 before protocol version 4
      * @param requiredBytes the size of the values that a resident payload stood for, and otherwise 0
@@ -224,12 +230,17 @@ public sealed interface Message {
             String version,
             SignatureId signatureId,
             float[] scores,
+            List<String> outputNames,
             int scoringNanos,
             int queueNanos,
             int requiredBytes)
             implements Answer {
         public ScoreReply(long requestId, String model, String version, SignatureId signatureId, float[] scores) {
-            this(requestId, model, version, signatureId, scores, 0, 0, 0);
+            this(requestId, model, version, signatureId, scores, List.of(), 0, 0, 0);
+        }
+
+        public int getOutputCount() {
+            return Math.max(1, outputNames.size());
         }
     }
 

@@ -23,6 +23,7 @@ import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,7 @@ public final class MessageCodec {
     private static final int STREAM_FRAME = 21;
     private static final int TABLE_STATUS = 22;
     private static final int DEMAND = 23;
+    private static final int OUTPUTS_REPLY = 24;
 
     // The kinds of a score request's payload. The others are obsolete.
     private static final int PLAIN_PAYLOAD = 0;
@@ -156,8 +158,12 @@ public final class MessageCodec {
                 }
                 writeString(body, reply.model());
                 writeString(body, reply.version());
+                boolean hasOutputs = !reply.outputNames().isEmpty();
+                if (hasOutputs) {
+                    writeStrings(body, reply.outputNames());
+                }
                 writeScores(body, reply.scores());
-                yield SCORE_REPLY;
+                yield hasOutputs ? OUTPUTS_REPLY : SCORE_REPLY;
             }
             case SignatureMismatch mismatch -> {
                 fields.writeLongLE(mismatch.requestId());
@@ -196,7 +202,7 @@ public final class MessageCodec {
                 case CATALOG_REPLY -> readCatalogReply(body);
                 case UNION_DEFINITION -> new UnionDefinition(SignatureCodec.readSignature(body));
                 case SCORE_REQUEST -> readRequest(fields, frame.body());
-                case SCORE_REPLY -> readReply(fields, body);
+                case SCORE_REPLY, OUTPUTS_REPLY -> readReply(fields, body, frame.getType() == OUTPUTS_REPLY);
                 case SIGNATURE_MISMATCH ->
                     new SignatureMismatch(fields.readLongLE(), SignatureCodec.readSignature(body));
                 case REJECTION -> new Rejection(fields.readLongLE(), RejectionReason.valueOf(readString(body)));
@@ -236,18 +242,22 @@ public final class MessageCodec {
                 payload);
     }
 
-    private static ScoreReply readReply(ByteBuf fields, ByteBuf body) {
+    private static ScoreReply readReply(ByteBuf fields, ByteBuf body, boolean hasOutputs) {
         long requestId = fields.readLongLE();
         SignatureId signatureId = SignatureCodec.readId(fields);
         int scoringNanos = fields.isReadable() ? fields.readIntLE() : 0;
         int queueNanos = fields.isReadable() ? fields.readIntLE() : 0;
         int requiredBytes = fields.isReadable() ? fields.readIntLE() : 0;
+        String model = readString(body);
+        String version = readString(body);
+        List<String> outputNames = hasOutputs ? readStrings(body) : List.of();
         return new ScoreReply(
                 requestId,
-                readString(body),
-                readString(body),
+                model,
+                version,
                 signatureId,
                 readScores(body),
+                outputNames,
                 scoringNanos,
                 queueNanos,
                 requiredBytes);
@@ -277,8 +287,7 @@ public final class MessageCodec {
         writeString(body, reply.version());
         Catalog catalog = reply.catalog();
         if (catalog != null) {
-            body.writeIntLE(catalog.getRetiredNames().size());
-            catalog.getRetiredNames().forEach(name -> writeString(body, name));
+            writeStrings(body, catalog.getRetiredNames());
             body.writeBytes(catalog.toJson());
         }
     }
@@ -288,10 +297,7 @@ public final class MessageCodec {
         if (!body.isReadable()) {
             return new Message.CatalogReply(version, null);
         }
-        List<String> retiredNames = new ArrayList<>();
-        for (int count = body.readIntLE(); count > 0; count--) {
-            retiredNames.add(readString(body));
-        }
+        List<String> retiredNames = readStrings(body);
         return new Message.CatalogReply(
                 version, Catalog.parse(ByteBufUtil.getBytes(body)).withRetiredNames(retiredNames));
     }
@@ -315,6 +321,19 @@ public final class MessageCodec {
 
     private static String readString(ByteBuf body) {
         return body.readString(body.readUnsignedShortLE(), UTF_8);
+    }
+
+    private static void writeStrings(ByteBuf body, Collection<String> values) {
+        body.writeIntLE(values.size());
+        values.forEach(value -> writeString(body, value));
+    }
+
+    private static List<String> readStrings(ByteBuf body) {
+        List<String> values = new ArrayList<>();
+        for (int count = body.readIntLE(); count > 0; count--) {
+            values.add(readString(body));
+        }
+        return values;
     }
 
     private static void writeScores(ByteBuf body, float[] scores) {

@@ -177,6 +177,7 @@ class MessageCodecTest {
                         "7",
                         SIGNATURE.getId(),
                         new float[] {random.nextFloat(), -0f},
+                        random.nextBoolean() ? List.of() : List.of("click", "class.0"),
                         random.nextInt(2),
                         random.nextInt(2),
                         random.nextInt(2)),

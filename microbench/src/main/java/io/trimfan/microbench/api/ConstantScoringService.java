@@ -4,6 +4,7 @@ import com.google.common.primitives.Floats;
 import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.column.RandomValues;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -101,6 +102,11 @@ final class ConstantScoringService implements ScoringService {
     @Override
     public @Nullable Feature findFeature(String name) {
         return catalog.findFeature(name);
+    }
+
+    @Override
+    public Topology getTopology() {
+        return Topology.EMPTY;
     }
 
     @Override

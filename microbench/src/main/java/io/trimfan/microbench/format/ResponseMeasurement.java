@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.root.api.call.ScoreReply;
 import io.trimfan.root.api.grpc.ScoreProtobufWriter;
 import io.trimfan.root.api.json.ScoreJsonWriter;
@@ -126,8 +127,8 @@ public final class ResponseMeasurement {
     }
 
     private ScoreReply createRankedReply(ScoreResult result) {
-        Ranking ranking =
-                Ranker.rankCandidates(spec, 1, result.snapshot().candidates().ids(), partitions);
+        Ranking ranking = Ranker.rankCandidates(
+                spec, Topology.EMPTY, 1, result.snapshot().candidates().ids(), partitions);
         return new ScoreReply(result, ranking, false, List.of());
     }
 

@@ -8,6 +8,7 @@ import io.trimfan.core.deployment.Topology;
 import io.trimfan.root.canary.CanaryAssignment;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
+import io.trimfan.root.scoring.OutputKey;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.transport.Message.Announcement;
 import java.util.LinkedHashMap;
@@ -131,7 +132,8 @@ record PartitionTarget(
     /** Returns the partitions that {@code query} asks for, from the topology and never from the live leaves. */
     static List<PartitionTarget> resolveTargets(ScoreQuery query, Topology topology) {
         List<PartitionTarget> targets = selectTargets(query, topology);
-        for (String model : query.requiredModels()) {
+        for (String key : query.requiredModels()) {
+            String model = OutputKey.parse(key, topology).model();
             List<String> partitions = getPartitions(model, topology);
             if (targets.stream().noneMatch(target -> partitions.contains(target.partition()))) {
                 throw invalidArgument(

@@ -5,6 +5,8 @@ import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.transport.Message.ScoreReply;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,15 +20,30 @@ import java.util.TreeMap;
 record PayloadContent(int rowCount, int requiredBytes, List<Unscored> unscored) {
     PartitionResult createResult(String partition, String leafId, ScoreReply reply, Signature signature) {
         boolean finite = isEveryScoreFinite(reply.scores());
-        float[] scores = expandScores(reply.scores());
+        float[][] columns = new float[reply.getOutputCount()][];
+        for (int output = 0; output < columns.length; output++) {
+            columns[output] = expandScores(
+                    columns.length == 1
+                            ? reply.scores()
+                            : Arrays.copyOfRange(reply.scores(), output * rowCount, (output + 1) * rowCount));
+        }
         return new PartitionResult(
                 partition,
                 reply.model(),
                 reply.version(),
                 signature,
                 leafId,
-                scores,
-                finite ? unscored : removeNonFiniteScores(scores));
+                columns[0],
+                finite ? unscored : removeNonFiniteScores(columns),
+                reply.outputNames().isEmpty() ? Map.of() : nameColumns(reply.outputNames(), columns));
+    }
+
+    private static Map<String, float[]> nameColumns(List<String> names, float[][] columns) {
+        Map<String, float[]> outputs = LinkedHashMap.newLinkedHashMap(columns.length);
+        for (int output = 0; output < columns.length; output++) {
+            outputs.put(names.get(output), columns[output]);
+        }
+        return outputs;
     }
 
     /** Returns one score per candidate, given one per payload row. */
@@ -48,15 +65,20 @@ record PayloadContent(int rowCount, int requiredBytes, List<Unscored> unscored) 
         return scores;
     }
 
-    // A model can overflow on finite inputs. JSON has no infinity, and NaN means unscored, so such a score is listed.
-    private List<Unscored> removeNonFiniteScores(float[] scores) {
+    // A model can overflow on finite inputs. JSON has no infinity, and NaN means unscored, so such a candidate is
+    // listed, and loses the scores of its other outputs too.
+    private List<Unscored> removeNonFiniteScores(float[][] columns) {
         Map<Integer, Unscored> byIndex = new TreeMap<>();
         unscored.forEach(candidate -> byIndex.put(candidate.index(), candidate));
-        for (int index = 0; index < scores.length; index++) {
-            if (!Float.isFinite(scores[index])) {
-                scores[index] = Float.NaN;
-                byIndex.putIfAbsent(index, new Unscored(index, UnscoredReason.NON_FINITE_SCORE, null));
+        for (float[] scores : columns) {
+            for (int index = 0; index < scores.length; index++) {
+                if (!Float.isFinite(scores[index])) {
+                    byIndex.putIfAbsent(index, new Unscored(index, UnscoredReason.NON_FINITE_SCORE, null));
+                }
             }
+        }
+        for (float[] scores : columns) {
+            byIndex.keySet().forEach(index -> scores[index] = Float.NaN);
         }
         return List.copyOf(byIndex.values());
     }

@@ -157,6 +157,11 @@ public final class ScoringEngine implements ScoringService {
     }
 
     @Override
+    public Topology getTopology() {
+        return context.view().getTopology();
+    }
+
+    @Override
     public Catalog getCatalog() {
         return context.view().getCatalog();
     }

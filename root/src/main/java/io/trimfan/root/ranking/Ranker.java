@@ -1,6 +1,8 @@
 package io.trimfan.root.ranking;
 
 import com.google.common.collect.Ordering;
+import io.trimfan.core.deployment.Topology;
+import io.trimfan.root.scoring.OutputKey;
 import io.trimfan.root.scoring.PartitionResult;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,18 +19,25 @@ public final class Ranker {
     private Ranker() {}
 
     public static Ranking rankCandidates(
-            RankingSpec spec, long userId, long[] candidateIds, List<PartitionResult> results) {
+            RankingSpec spec, Topology topology, long userId, long[] candidateIds, List<PartitionResult> results) {
         // An unscored slot is NaN, which makes its sum NaN. No other sum is, because scores and weights are bounded.
         double[] sums = new double[candidateIds.length];
         List<String> blendedPartitions = new ArrayList<>();
         List<String> missingModels = new ArrayList<>();
         for (Map.Entry<String, Double> term : spec.weights().entrySet()) {
-            PartitionResult result = selectResult(results, term.getKey(), userId);
-            if (result == null) {
+            OutputKey key = OutputKey.parse(term.getKey(), topology);
+            // The selection does not depend on the output, so all outputs of a model are from one version.
+            PartitionResult result = selectResult(results, key.model(), userId);
+            float[] scores = result == null ? null : result.findScores(key.output());
+            if (result != null && scores != null) {
+                if (!blendedPartitions.contains(result.partition())) {
+                    blendedPartitions.add(result.partition());
+                }
+                addWeightedScores(sums, term.getValue(), scores);
+            } else if (result == null || spec.optionalModels().contains(term.getKey())) {
                 missingModels.add(term.getKey());
             } else {
-                blendedPartitions.add(result.partition());
-                addWeightedScores(sums, term.getValue(), result.scores());
+                throw key.createMismatchError("weights", result);
             }
         }
         if (blendedPartitions.isEmpty() || !spec.optionalModels().containsAll(missingModels)) {

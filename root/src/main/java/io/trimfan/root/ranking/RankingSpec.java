@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a caller's scores are blended.
  *
- * @param weights the non-zero weights by model, in the order of summation
- * @param optionalModels the models that are left out of every sum if they have no score at all
+ * @param weights the non-zero weights by {@code MODEL} or {@code MODEL.OUTPUT}, in the order of summation
+ * @param optionalModels the keys that are left out of every sum if they have no score at all
  * @param omitsScores whether the response leaves out the arrays that have an element per candidate
  */
 public record RankingSpec(
@@ -48,8 +48,8 @@ public record RankingSpec(
         return new RankingSpec(nonZeroWeights, maxCount, Set.copyOf(optionalModels), omitsScores);
     }
 
-    /** Returns the models without which no candidate is ranked. */
-    public List<String> listRequiredModels() {
+    /** Returns the keys without which no candidate is ranked. */
+    public List<String> listRequiredKeys() {
         return weights.keySet().stream()
                 .filter(model -> !optionalModels.contains(model))
                 .toList();

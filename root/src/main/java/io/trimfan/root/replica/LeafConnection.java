@@ -410,10 +410,11 @@ public final class LeafConnection implements LinkListener {
         Signature expected = reply.signatureId().equals(request.signature.getId())
                 ? request.signature
                 : findSignatureWithin(request.signature, reply.signatureId());
-        if (reply.scores().length != request.rowCount || !reply.signatureId().equals(expected.getId())) {
+        int scoreCount = request.rowCount * reply.getOutputCount();
+        if (reply.scores().length != scoreCount || !reply.signatureId().equals(expected.getId())) {
             throw new ProtocolException(
                     "the reply has %d scores for signature %s, expected %d for %s",
-                    reply.scores().length, reply.signatureId(), request.rowCount, expected);
+                    reply.scores().length, reply.signatureId(), scoreCount, expected);
         }
 
         queue.recordLatency(nowNanos - request.sentNanos);

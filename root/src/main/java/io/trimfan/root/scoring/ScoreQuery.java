@@ -10,7 +10,7 @@ import java.util.List;
  * @param timeout the time from admission to the deadline
  * @param partitions the partitions to ask, in addition to those of {@code models}
  * @param models the models to ask; if both lists are empty, every partition with a model is asked
- * @param requiredModels the models that one of the asked partitions must have, or else the query is invalid
+ * @param requiredModels each is an {@link OutputKey} whose model one of the asked partitions must have
  * @param keepsValues whether the result's snapshot must have the values of every row, even if no leaf needs them
  */
 @SuppressWarnings("ArrayRecordComponent") // Boxed IDs would cost an allocation per candidate.

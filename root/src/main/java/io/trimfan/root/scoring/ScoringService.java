@@ -2,6 +2,7 @@ package io.trimfan.root.scoring;
 
 import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import java.util.List;
@@ -25,6 +26,8 @@ public interface ScoringService {
     Feature findFeature(String name);
 
     Catalog getCatalog();
+
+    Topology getTopology();
 
     /** Whether the registry is connected, so that a feature missing from the catalog does not exist. */
     boolean isCatalogCurrent();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Longs;
 import io.trimfan.core.canary.CanaryReport;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -138,6 +139,11 @@ public final class FakeScoringService implements ScoringService {
     @Override
     public Feature findFeature(String name) {
         return catalog.findFeature(name);
+    }
+
+    @Override
+    public Topology getTopology() {
+        return Topology.EMPTY;
     }
 
     @Override

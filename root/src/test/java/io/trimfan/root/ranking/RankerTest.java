@@ -4,6 +4,7 @@ import static java.lang.Float.NaN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.root.scoring.PartitionResult;
@@ -54,6 +55,7 @@ class RankerTest {
         Ranking ranking = Ranker.rankCandidates(
                 RankingSpec.of(
                         Map.of("a", weights[0], "b", weights[1], "c", weights[2]), (long) topK, List.of(), false),
+                Topology.EMPTY,
                 1,
                 LongStream.range(0, candidateCount).map(index -> index % 7).toArray(),
                 List.of(
@@ -98,13 +100,14 @@ class RankerTest {
                 List.of(createResult("p2", "click", 1, NaN, 1), CLICK, createResult("p1", "click", 1, 2, 3));
 
         assertThat(List.of(0, 1, 2, -1))
-                .flatMap(userId ->
-                        Ranker.rankCandidates(spec, userId, IDS, results).blendedPartitions())
+                .flatMap(userId -> Ranker.rankCandidates(spec, Topology.EMPTY, userId, IDS, results)
+                        .blendedPartitions())
                 .containsExactly("p0", "p1", "p0", "p0");
     }
 
     private static Ranking rankResults(List<String> optionalModels, PartitionResult... results) {
-        return Ranker.rankCandidates(RankingSpec.of(WEIGHTS, null, optionalModels, false), 1, IDS, List.of(results));
+        return Ranker.rankCandidates(
+                RankingSpec.of(WEIGHTS, null, optionalModels, false), Topology.EMPTY, 1, IDS, List.of(results));
     }
 
     private static PartitionResult createResult(String partition, String model, float... scores) {

@@ -125,6 +125,7 @@ final class SimulatedLink implements Link {
                 reply.version(),
                 reply.signatureId(),
                 reply.scores(),
+                reply.outputNames(),
                 scoringNanos,
                 reply.queueNanos(),
                 reply.requiredBytes());

@@ -20,6 +20,7 @@ public record ScoreArguments(
         long deadlineMillis,
         List<String> partitions,
         List<String> models,
+        List<String> outputs,
         boolean debug,
         @Nullable RankingSpec ranking,
         @Nullable String clientRequestId) {
@@ -62,7 +63,7 @@ public record ScoreArguments(
         if (protocolTimeout != null) {
             timeout = Comparators.min(timeout, protocolTimeout);
         }
-        List<String> requiredModels = ranking == null ? List.of() : ranking.listRequiredModels();
+        List<String> requiredModels = ranking == null ? List.of() : ranking.listRequiredKeys();
         return new ScoreQuery(
                 userId, candidateIds, features, timeout, partitions, models, requiredModels, debug || isLogged);
     }

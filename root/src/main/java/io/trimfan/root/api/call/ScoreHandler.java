@@ -114,7 +114,7 @@ public final class ScoreHandler {
                 .thenApplyAsync(
                         result -> {
                             checkDeadline(permit, HttpData.empty());
-                            ScoreReply reply = ScoreReply.of(arguments, result, List.of());
+                            ScoreReply reply = ScoreReply.of(arguments, result, service.getTopology(), List.of());
                             HttpData response = codec.encodeScoreResponse(reply, context.alloc());
                             checkDeadline(permit, response);
                             RequestTiming timing = new RequestTiming(
@@ -188,7 +188,10 @@ public final class ScoreHandler {
                             traffic.recordResponse(result, System.nanoTime() - permit.getAdmissionNanos(), false);
                             return codec.encodeScoreResponse(
                                     ScoreReply.of(
-                                            arguments, result, DebugInputs.formatRows(result, service.getCatalog())),
+                                            arguments,
+                                            result,
+                                            service.getTopology(),
+                                            DebugInputs.formatRows(result, service.getCatalog())),
                                     context.alloc());
                         },
                         context.blockingTaskExecutor())

@@ -1,5 +1,6 @@
 package io.trimfan.root.api.call;
 
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.root.ranking.Ranker;
 import io.trimfan.root.ranking.Ranking;
 import io.trimfan.root.ranking.RankingSpec;
@@ -19,12 +20,14 @@ public record ScoreReply(
         return new ScoreReply(result, null, true, List.of());
     }
 
-    static ScoreReply of(ScoreArguments arguments, ScoreResult result, List<String> debugInputs) {
+    static ScoreReply of(ScoreArguments arguments, ScoreResult result, Topology topology, List<String> debugInputs) {
+        ScoreResult selected = OutputSelector.selectOutputs(result, arguments.outputs(), topology);
         RankingSpec spec = arguments.ranking();
         if (spec == null) {
-            return new ScoreReply(result, null, true, debugInputs);
+            return new ScoreReply(selected, null, true, debugInputs);
         }
-        Ranking ranking = Ranker.rankCandidates(spec, arguments.userId(), arguments.candidateIds(), result.results());
-        return new ScoreReply(result, ranking, !spec.omitsScores(), debugInputs);
+        Ranking ranking =
+                Ranker.rankCandidates(spec, topology, arguments.userId(), arguments.candidateIds(), result.results());
+        return new ScoreReply(selected, ranking, !spec.omitsScores(), debugInputs);
     }
 }

@@ -32,6 +32,7 @@ final class ScoreProtobufReader {
     private static final int DEADLINE = (ScoreRequest.DEADLINE_MS_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
     private static final int PARTITION = (ScoreRequest.PARTITIONS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int MODEL = (ScoreRequest.MODELS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
+    private static final int OUTPUT = (ScoreRequest.OUTPUTS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int FEATURE = (ScoreRequest.FEATURES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int DEBUG = (ScoreRequest.DEBUG_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
     private static final int RANKING = (ScoreRequest.RANKING_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
@@ -50,6 +51,7 @@ final class ScoreProtobufReader {
         long deadlineMillis = 0;
         List<String> partitions = new ArrayList<>();
         List<String> models = new ArrayList<>();
+        List<String> outputs = new ArrayList<>();
         boolean debug = false;
         String clientRequestId = null;
         RankingProtobufReader ranking = null;
@@ -63,6 +65,7 @@ final class ScoreProtobufReader {
                 case DEADLINE -> deadlineMillis = Integer.toUnsignedLong(input.readUInt32());
                 case PARTITION -> ProtobufFields.readName(input, "partitions", partitions);
                 case MODEL -> ProtobufFields.readName(input, "models", models);
+                case OUTPUT -> ProtobufFields.readName(input, "outputs", outputs);
                 case FEATURE -> addColumn(ProtobufFields.readFeatureEntry(input));
                 case DEBUG -> debug = input.readBool();
                 case RANKING -> {
@@ -87,6 +90,7 @@ final class ScoreProtobufReader {
                 deadlineMillis,
                 partitions,
                 models,
+                outputs,
                 debug,
                 ranking == null ? null : ranking.toSpec(),
                 clientRequestId);

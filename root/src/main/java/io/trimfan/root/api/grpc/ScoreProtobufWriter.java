@@ -1,14 +1,17 @@
 package io.trimfan.root.api.grpc;
 
+import static io.trimfan.api.v1.PartitionResult.OUTPUTS_FIELD_NUMBER;
 import static io.trimfan.api.v1.PartitionResult.SCORES_FIELD_NUMBER;
 import static io.trimfan.api.v1.ScoreResponse.CANDIDATE_REVISIONS_FIELD_NUMBER;
 import static io.trimfan.api.v1.ScoreResponse.RESULTS_FIELD_NUMBER;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.trimfan.api.v1.Output;
 import io.trimfan.api.v1.RankedCandidate;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.UnscoredCandidate;
@@ -103,9 +106,23 @@ public final class ScoreProtobufWriter {
     private static void writeResult(ByteBuffer output, byte[] header, PartitionResult partition) {
         writeFieldStart(output, RESULTS_FIELD_NUMBER, getResultSize(header, partition));
         output.put(header);
-        writeFieldStart(output, SCORES_FIELD_NUMBER, getScoresSize(partition));
-        output.asFloatBuffer().put(partition.scores());
-        output.position(output.position() + getScoresSize(partition));
+        if (partition.outputs().isEmpty()) {
+            writeScores(output, SCORES_FIELD_NUMBER, partition.scores());
+            return;
+        }
+        partition.outputs().forEach((name, scores) -> {
+            byte[] nameBytes = name.getBytes(UTF_8);
+            writeFieldStart(output, OUTPUTS_FIELD_NUMBER, getOutputSize(name, partition));
+            writeFieldStart(output, Output.NAME_FIELD_NUMBER, nameBytes.length);
+            output.put(nameBytes);
+            writeScores(output, Output.SCORES_FIELD_NUMBER, scores);
+        });
+    }
+
+    private static void writeScores(ByteBuffer output, int fieldNumber, float[] scores) {
+        writeFieldStart(output, fieldNumber, scores.length * Float.BYTES);
+        output.asFloatBuffer().put(scores);
+        output.position(output.position() + scores.length * Float.BYTES);
     }
 
     private static void writeFieldStart(ByteBuffer output, int fieldNumber, int contentSize) {
@@ -137,7 +154,18 @@ public final class ScoreProtobufWriter {
     }
 
     private static int getResultSize(byte[] header, PartitionResult partition) {
-        return header.length + getFieldSize(SCORES_FIELD_NUMBER, getScoresSize(partition));
+        if (partition.outputs().isEmpty()) {
+            return header.length + getFieldSize(SCORES_FIELD_NUMBER, getScoresSize(partition));
+        }
+        return header.length
+                + partition.outputs().keySet().stream()
+                        .mapToInt(name -> getFieldSize(OUTPUTS_FIELD_NUMBER, getOutputSize(name, partition)))
+                        .sum();
+    }
+
+    private static int getOutputSize(String name, PartitionResult partition) {
+        return CodedOutputStream.computeStringSize(Output.NAME_FIELD_NUMBER, name)
+                + getFieldSize(Output.SCORES_FIELD_NUMBER, getScoresSize(partition));
     }
 
     private static int getScoresSize(PartitionResult partition) {

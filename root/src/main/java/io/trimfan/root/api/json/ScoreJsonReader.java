@@ -26,6 +26,7 @@ final class ScoreJsonReader {
     private long deadlineMillis = ScoreArguments.DEFAULT_DEADLINE_MILLIS;
     private List<String> partitions = List.of();
     private List<String> models = List.of();
+    private List<String> outputs = List.of();
     private boolean debug;
     private @Nullable RankingSpec ranking;
     private @Nullable String clientRequestId;
@@ -47,6 +48,7 @@ final class ScoreJsonReader {
                 deadlineMillis,
                 partitions,
                 models,
+                outputs,
                 debug,
                 ranking,
                 clientRequestId);
@@ -62,6 +64,7 @@ final class ScoreJsonReader {
             case "deadline_ms" -> deadlineMillis = JsonFields.readLong(parser, key);
             case "partitions" -> partitions = JsonFields.readNames(parser, key);
             case "models" -> models = JsonFields.readNames(parser, key);
+            case "outputs" -> outputs = JsonFields.readNames(parser, key);
             case "features" -> JsonFields.readObject(parser, key, this::readFeature);
             case "debug" -> debug = JsonFields.readBoolean(parser, key);
             case "ranking" -> ranking = new RankingJsonReader().readSpec(parser);
@@ -74,6 +77,7 @@ final class ScoreJsonReader {
                         "deadline_ms",
                         "partitions",
                         "models",
+                        "outputs",
                         "features",
                         "debug",
                         "ranking",

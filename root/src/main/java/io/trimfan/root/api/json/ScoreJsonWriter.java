@@ -15,6 +15,7 @@ import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Map;
 
 /** Serializes the response of {@code POST /v1/score}. */
 public final class ScoreJsonWriter {
@@ -98,10 +99,14 @@ public final class ScoreJsonWriter {
         json.writeStringField("version", partition.version());
         json.writeStringField("signature_id", partition.signatureId().toString());
         json.writeStringField("leaf_id", partition.leafId());
-        if (includesScores) {
-            json.writeArrayFieldStart("scores");
-            writeScores(partition.scores());
-            json.writeEndArray();
+        if (includesScores && partition.outputs().isEmpty()) {
+            writeScores("scores", partition.scores());
+        } else if (includesScores) {
+            json.writeObjectFieldStart("outputs");
+            for (Map.Entry<String, float[]> entry : partition.outputs().entrySet()) {
+                writeScores(entry.getKey(), entry.getValue());
+            }
+            json.writeEndObject();
         }
         json.writeArrayFieldStart("unscored");
         for (Unscored unscored : partition.unscored()) {
@@ -116,7 +121,8 @@ public final class ScoreJsonWriter {
     }
 
     // The generator would allocate a string per score, so the elements bypass it.
-    private void writeScores(float[] scores) throws IOException {
+    private void writeScores(String key, float[] scores) throws IOException {
+        json.writeArrayFieldStart(key);
         int length = 0;
         for (float score : scores) {
             length = Float.isNaN(score)
@@ -126,6 +132,7 @@ public final class ScoreJsonWriter {
         }
         json.flush();
         output.write(scoreText, 0, length - 1);
+        json.writeEndArray();
     }
 
     private void writeRanking(Ranking ranking) throws IOException {
