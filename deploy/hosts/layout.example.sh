@@ -24,6 +24,11 @@ leaf_hosts=(leaf{0..39})
 leaves_per_host=2
 partition_count=40
 
+# Each host's availability zone, such as ([registry0]=a [store0]=a [store1]=b [root0]=a). The registry's members and each shard's voters
+# then need different zones, unless allow_shared_zone is true.
+host_zones=()
+allow_shared_zone=false
+
 # Further options of 'trimfan store', 'trimfan publisher', 'trimfan root' and 'trimfan leaf'.
 store_options=()
 publisher_options=()

@@ -27,6 +27,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            # Empty unless Kubernetes copies this label from the node, or you set it.
+            - name: TRIMFAN_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           startupProbe:
             httpGet: {path: /health/live, port: http}
             periodSeconds: 2

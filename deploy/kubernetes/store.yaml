@@ -10,7 +10,8 @@ spec:
   ports:
     - {name: client, port: 7400}
 ---
-# One shard of three voters. For more shards, list three members each before the first start.
+# One shard of three voters. For more shards, list three members each before the first start, and give each shard a StatefulSet
+# with its own ordinals and labels, so that its voters spread over the zones.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -34,6 +35,10 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: *labels}}
+          # A preference, so that a cluster with one zone can run the store. 'admin create-store' checks the result.
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: {topologyKey: topology.kubernetes.io/zone, labelSelector: {matchLabels: *labels}}
       containers:
         - name: trimfan
           image: trimfan

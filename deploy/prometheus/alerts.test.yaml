@@ -34,6 +34,8 @@ tests:
         values: 3+0x10
       - series: trimfan_store_vote_guard_waiting{instance="store-1",shard="0"}
         values: 0+0x10
+      - series: trimfan_store_zone_risk{instance="store-1",shard="0"}
+        values: 0+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 1+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -84,6 +86,8 @@ tests:
         values: 3+0x10
       - series: trimfan_store_vote_guard_waiting{instance="store-1",shard="0"}
         values: 1+0x10
+      - series: trimfan_store_zone_risk{instance="store-1",shard="0"}
+        values: 1+0x10
       - series: trimfan_registry_serving{instance="registry-1"}
         values: 0+0x10
       - series: trimfan_leaf_protocol_errors_total{instance="p0-0"}
@@ -100,7 +104,7 @@ tests:
       - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
         exp_samples:
-          - {labels: '{}', value: 15}
+          - {labels: '{}', value: 16}
 
   # When the last root stops, its series end.
   - interval: 1m

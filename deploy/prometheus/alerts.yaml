@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote until it has reached both other voters of its shard."
 
+      - alert: TrimfanStoreZoneRisk
+        expr: max by (shard) (trimfan_store_zone_risk) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone may stop shard {{ $labels.shard }} of the feature store."
+
       # Only a Valkey or Redis server can be regressed, after it restarts with old data.
       - alert: TrimfanStoreLostWrites
         expr: max(trimfan_root_store_shards{state="regressed"}) > 0

@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.deployment.Names;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * What a local cluster consists of.
  *
  * @param publisherCount null for the default of {@link #countPublishers}
+ * @param zones which the nodes of each role take in rotation; empty for none
  * @param arguments further command-line arguments by role, which override the launcher's
  * @param detached whether the nodes may outlive this JVM; if not, the kernel kills them when it dies
  */
@@ -33,6 +38,10 @@ public record ClusterSpec(
         StoreSpec featureStore,
         int cacheMegabytes,
         Security security,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> zones,
+
         Map<NodeRole, List<String>> arguments,
         boolean detached) {
     private static final int REGISTRY_MEMBER_COUNT = 3;
@@ -62,6 +71,14 @@ public record ClusterSpec(
         if (cacheMegabytes < 0) {
             throw TrimfanException.invalidArgument("the cache size is %d MB, expected at least 0", cacheMegabytes);
         }
+        zones = List.copyOf(zones);
+        zones.forEach(zone -> Names.checkName("zone", zone));
+        if (Set.copyOf(zones).size() < zones.size()
+                || (!zones.isEmpty() && zones.size() < StoreSpec.Replicated.VOTERS_PER_SHARD)) {
+            throw TrimfanException.invalidArgument(
+                    "the zones are %s, expected at least %d without repetition, so that none has a majority of a shard's voters",
+                    zones, StoreSpec.Replicated.VOTERS_PER_SHARD);
+        }
         arguments = Map.copyOf(arguments);
     }
 
@@ -89,6 +106,12 @@ public record ClusterSpec(
                         .toList();
             case ROOT -> generateNames("r", 0, rootCount);
         };
+    }
+
+    /** A shard's voters and a partition's leaves are consecutive, so the rotation spreads them. */
+    @Nullable
+    String findZone(Node node) {
+        return zones.isEmpty() ? null : zones.get(listNodeIds(node.role()).indexOf(node.id()) % zones.size());
     }
 
     /** By default, a cluster whose roots reuse rows has an active publisher and a standby. On loopback, {@code auto} means off. */
@@ -124,6 +147,7 @@ public record ClusterSpec(
                 featureStore,
                 cacheMegabytes,
                 security,
+                zones,
                 arguments,
                 detached);
     }
@@ -151,6 +175,7 @@ public record ClusterSpec(
         private StoreSpec featureStore = new StoreSpec.Sqlite();
         private int cacheMegabytes = 256;
         private Security security = Security.NONE;
+        private List<String> zones = List.of();
         private boolean detached;
 
         private Builder(Path directory, int partitionCount) {
@@ -195,6 +220,12 @@ public record ClusterSpec(
         }
 
         @CanIgnoreReturnValue
+        public Builder zones(List<String> zones) {
+            this.zones = zones;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
         public Builder detached(boolean detached) {
             this.detached = detached;
             return this;
@@ -216,6 +247,7 @@ public record ClusterSpec(
                     featureStore,
                     cacheMegabytes,
                     security,
+                    zones,
                     arguments,
                     detached);
         }

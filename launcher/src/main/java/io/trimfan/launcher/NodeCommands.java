@@ -129,6 +129,7 @@ final class NodeCommands {
     private Arguments createServerArguments(Node node, int threadCount) {
         return new Arguments()
                 .add("--id", node.id())
+                .add("--zone", spec.findZone(node))
                 .add("--advertise", layout.getAdvertisedAddress(node))
                 .add("--registry", layout.joinAddresses(node.id(), NodeRole.REGISTRY))
                 .add("--threads", threadCount);
@@ -144,6 +145,7 @@ final class NodeCommands {
         long cacheMegabytes = getMemoryMegabytes() / (spec.countPublishers() == 0 ? 4 : 16);
         Arguments arguments = new Arguments()
                 .add("--id", index + 1)
+                .add("--zone", spec.findZone(node))
                 .add(
                         "--members",
                         nodes.stream()

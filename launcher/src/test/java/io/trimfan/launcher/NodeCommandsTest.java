@@ -1,6 +1,7 @@
 package io.trimfan.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,26 @@ class NodeCommandsTest {
                         "--peers",
                         publishers.getFirst().address() + ","
                                 + publishers.getLast().address());
+    }
+
+    @Test
+    void noZoneHasTwoVotersOfAShardOrTwoLeavesOfAPartition(@TempDir Path directory) {
+        ClusterSpec.Builder builder = ClusterSpec.builder(directory, 3).featureStore(new StoreSpec.Replicated(3, 1));
+        ClusterSpec spec = builder.zones(List.of("a", "b", "c", "d")).build();
+
+        for (List<String> voterIds : spec.listVoterIdsByShard()) {
+            assertThat(voterIds.stream()
+                            .map(id -> spec.findZone(new Node(id, NodeRole.FEATURE_STORE, null, List.of()))))
+                    .doesNotHaveDuplicates();
+        }
+        Node leaf = new Node("p2-1", NodeRole.LEAF, "p2", List.of(1, 2));
+        assertThat(spec.findZone(new Node("p2-0", NodeRole.LEAF, "p2", List.of())))
+                .isEqualTo("a");
+        assertThat(new NodeCommands(new ClusterLayout(spec, List.of(leaf), Set.of())).prepareCommand(leaf))
+                .containsSequence("--zone", "b");
+        assertThatThrownBy(() -> builder.zones(List.of("a", "b")).build()).hasMessageContaining("expected at least 3");
+        assertThatThrownBy(() -> builder.zones(List.of("a", "b", "c", "a")).build())
+                .hasMessageContaining("without repetition");
     }
 
     private static List<String> getLeafRowReuseArguments(ClusterSpec.Builder spec) {

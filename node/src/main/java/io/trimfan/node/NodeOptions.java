@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The configuration that roots and leaves have in common.
  *
+ * @param zone the availability zone, or null for none
  * @param registry ZooKeeper's connect string
  * @param advertisedAddress where other machines reach this node, if not at {@code bindAddress}
  * @param threadCount the number of serving threads
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeOptions(
         String id,
+        @Nullable String zone,
         String registry,
         HostAndPort bindAddress,
         @Nullable HostAndPort advertisedAddress,

@@ -57,7 +57,8 @@ public final class PublisherServer implements AutoCloseable {
         this.options = options;
         node = options.node();
         registry = RegistryClient.connect(node.registry(), node.credentials());
-        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreIdentity);
+        store = FeatureStore.open(
+                options.featureStore(), node.credentials(), node.zone(), registry::watchStoreIdentity);
         senders = new EventLoops("sender", node.threadCount());
         EventLoopScheduler scheduler = tableThread.getSchedulers().getFirst();
         TlsFiles tls = node.credentials().getTls();

@@ -83,7 +83,8 @@ public final class RootServer implements AutoCloseable {
         TlsFiles tls = node.credentials().getTls();
         SslContext sslContext = tls == null ? null : tls.createClientContext();
         registry = RegistryClient.connect(node.registry(), node.credentials());
-        store = FeatureStore.open(options.featureStore(), node.credentials(), registry::watchStoreIdentity);
+        store = FeatureStore.open(
+                options.featureStore(), node.credentials(), node.zone(), registry::watchStoreIdentity);
         workers = new EventLoops("worker", node.threadCount());
         senders = new SenderPool(node.threadCount());
         List<WorkerRuntime> runtimes = workers.getSchedulers().stream()

@@ -280,7 +280,8 @@ final class ReplicaSupervisor implements AutoCloseable {
                 -1,
                 null,
                 detail,
-                options.initialVoters());
+                options.initialVoters(),
+                options.zone());
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.trimfan.storeserver;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
@@ -46,9 +47,25 @@ public final class StoreAdministration {
      * The health of one shard.
      *
      * @param redundant whether the shard has several voters, and all of them vote and follow the log
+     * @param zoneRisk why the loss of one zone may stop the shard, judging by the voters that respond, or null
      */
     public record ShardReport(
-            int shard, boolean readable, boolean writable, boolean redundant, List<NodeReport> nodes) {}
+            int shard,
+            boolean readable,
+            boolean writable,
+            boolean redundant,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String zoneRisk,
+
+            List<NodeReport> nodes) {
+        NodeReport getNode(int nodeId) {
+            return nodes.stream()
+                    .filter(node -> node.member.id() == nodeId)
+                    .findAny()
+                    .orElseThrow();
+        }
+    }
 
     /** The health of a store. {@code storeId} is null until the store is created. */
     public record StoreReport(@Nullable UUID storeId, List<ShardReport> shards) {}
@@ -127,12 +144,20 @@ public final class StoreAdministration {
                 statuses.stream().anyMatch(NodeStatus::readable),
                 statuses.stream().anyMatch(NodeStatus::acceptsChanges),
                 redundant,
+                ZoneCheck.findRisk(voters.stream()
+                        .map(NodeReport::status)
+                        .filter(Objects::nonNull)
+                        .toList()),
                 nodes);
     }
 
     /** Makes the listener {@code newId} a voter of its shard in place of {@code oldId}. Safe to repeat. */
-    public void replaceVoter(int oldId, int newId) {
-        NodeReport leader = findShard(newId).nodes.stream()
+    public void replaceVoter(int oldId, int newId, boolean allowSharedZone) {
+        ShardReport shard = findShard(newId);
+        if (!allowSharedZone) {
+            checkSuccessorZone(shard, oldId, newId);
+        }
+        NodeReport leader = shard.nodes.stream()
                 .filter(node -> node.status != null && node.status.role() == RaftRole.LEADER)
                 .max(Comparator.comparingLong(
                         node -> Objects.requireNonNull(node.status).term()))
@@ -146,12 +171,31 @@ public final class StoreAdministration {
                         .array());
     }
 
+    /** Compares only the listener with the voters that stay, so that a shard can leave a shared zone one voter at a time. */
+    private static void checkSuccessorZone(ShardReport shard, int oldId, int newId) {
+        NodeReport successor = shard.getNode(newId);
+        if (successor.member.voter()
+                || shard.nodes.stream().noneMatch(node -> node.member.voter() && node.member.id() == oldId)) {
+            // The leader changes nothing in these cases.
+            return;
+        }
+        for (NodeReport voter : shard.nodes) {
+            if (!voter.member.voter() || voter.member.id() == oldId) {
+                continue;
+            }
+            if (voter.status != null && successor.status != null) {
+                ZoneCheck.refuseRisk(ZoneCheck.findRisk(List.of(voter.status, successor.status)));
+            } else if (Stream.of(voter.status, successor.status)
+                    .anyMatch(status -> status != null && status.zone() != null)) {
+                ZoneCheck.refuseRisk("the zone of node %d is unknown, because it does not respond"
+                        .formatted(voter.status == null ? voter.member.id() : newId));
+            }
+        }
+    }
+
     /** Lets a node vote without the voters that it cannot reach, until it restarts. Their writes may be lost. */
     public void overrideVoteGuard(int nodeId) {
-        NodeReport node = findShard(nodeId).nodes.stream()
-                .filter(report -> report.member.id() == nodeId)
-                .findAny()
-                .orElseThrow();
+        NodeReport node = findShard(nodeId).getNode(nodeId);
         if (node.status != null && node.status.writable()) {
             throw new TrimfanException(Code.FAILED_PRECONDITION, "node %d can write, so it needs no override", nodeId);
         }

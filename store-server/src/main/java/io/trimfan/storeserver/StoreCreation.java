@@ -38,12 +38,18 @@ public final class StoreCreation {
 
     private final StoreAdministration administration;
     private final PeerClient client;
+    private final boolean allowSharedZone;
     private final Consumer<UUID> precondition;
     private boolean hasChangedNodes;
 
-    private StoreCreation(StoreAdministration administration, PeerClient client, Consumer<UUID> precondition) {
+    private StoreCreation(
+            StoreAdministration administration,
+            PeerClient client,
+            boolean allowSharedZone,
+            Consumer<UUID> precondition) {
         this.administration = administration;
         this.client = client;
+        this.allowSharedZone = allowSharedZone;
         this.precondition = precondition;
     }
 
@@ -55,10 +61,15 @@ public final class StoreCreation {
      */
     @CanIgnoreReturnValue
     public static Result createStore(
-            ReplicatedUri uri, Credentials credentials, Duration timeout, Consumer<UUID> precondition) {
+            ReplicatedUri uri,
+            Credentials credentials,
+            Duration timeout,
+            boolean allowSharedZone,
+            Consumer<UUID> precondition) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         try (PeerClient client = new PeerClient(credentials)) {
-            StoreCreation creation = new StoreCreation(new StoreAdministration(uri, credentials), client, precondition);
+            StoreCreation creation =
+                    new StoreCreation(new StoreAdministration(uri, credentials), client, allowSharedZone, precondition);
             while (true) {
                 try {
                     return creation.tryCreation();
@@ -92,6 +103,9 @@ public final class StoreCreation {
         if (states.values().stream().allMatch(state -> state.status().storeId() == null)) {
             if (report.storeId() != null) {
                 throw createWaitError("no voter of store %s responds", report.storeId());
+            }
+            if (!allowSharedZone) {
+                report.shards().forEach(shard -> ZoneCheck.refuseRisk(shard.zoneRisk()));
             }
             initialDiskIds = states.values().stream().map(PeerState::diskId).toList();
             precondition.accept(StoreJoin.Store.of(initialDiskIds).id());

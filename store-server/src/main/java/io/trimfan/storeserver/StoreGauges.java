@@ -7,8 +7,10 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.storeserver.raft.RaftReplica;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** The gauges of a store node, which are computed on each scrape. */
 final class StoreGauges {
@@ -37,6 +39,13 @@ final class StoreGauges {
                         : (double) status.selectVoters().stream()
                                 .filter(supervisor.getMonitor()::isHealthy)
                                 .count());
+        gauges.put("zone.risk", status -> {
+            List<NodeStatus> voters = Stream.concat(
+                            Stream.of(status).filter(NodeStatus::voting),
+                            supervisor.getMonitor().listOtherVoterStatuses())
+                    .toList();
+            return ZoneCheck.findRisk(voters) == null ? 0 : 1;
+        });
         gauges.put("disk.free.bytes", _ -> (double) directory.getFreeBytes());
         gauges.forEach((name, function) -> Gauge.builder(
                         "trimfan.store." + name, () -> function.applyAsDouble(supervisor.getStatus()))

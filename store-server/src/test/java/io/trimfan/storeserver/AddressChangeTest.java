@@ -43,7 +43,7 @@ final class AddressChangeTest {
         store.stopNodes(2);
         await().atMost(TestStore.TIMEOUT)
                 .ignoreExceptions()
-                .untilAsserted(() -> store.createAdmin().replaceVoter(2, 4));
+                .untilAsserted(() -> store.createAdmin().replaceVoter(2, 4, false));
         for (int nodeId : List.of(1, 3, 4)) {
             store.awaitStatus(
                     nodeId, status -> status.writable() && status.members().size() == 3);

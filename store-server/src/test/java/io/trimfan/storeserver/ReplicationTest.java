@@ -181,7 +181,7 @@ final class ReplicationTest {
     private void replaceVoter(int oldId, int newId) {
         await().atMost(TestStore.TIMEOUT)
                 .ignoreExceptions()
-                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, newId));
+                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, newId, false));
         store.awaitStatus(newId, NodeStatus::voting);
     }
 

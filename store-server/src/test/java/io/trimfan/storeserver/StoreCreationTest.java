@@ -107,6 +107,6 @@ final class StoreCreationTest {
     }
 
     private void createStore(Duration timeout, Consumer<UUID> precondition) {
-        StoreCreation.createStore(ReplicatedUri.parse(store.getUri()), Credentials.NONE, timeout, precondition);
+        StoreCreation.createStore(ReplicatedUri.parse(store.getUri()), Credentials.NONE, timeout, false, precondition);
     }
 }

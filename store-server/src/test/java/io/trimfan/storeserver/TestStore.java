@@ -52,6 +52,7 @@ public final class TestStore implements AutoCloseable {
     private final Map<Integer, StoreNode> nodes = new ConcurrentHashMap<>();
     private final Map<Integer, Long> freeBytesByNodeId = new ConcurrentHashMap<>();
     private final Map<Integer, Long> clockOffsetMillisByNodeId = new ConcurrentHashMap<>();
+    private final Map<Integer, String> zonesByNodeId = new HashMap<>();
     private Credentials credentials = Credentials.NONE;
     private long snapshotBytes = 256 << 20;
     private boolean voteGuard = true;
@@ -71,6 +72,11 @@ public final class TestStore implements AutoCloseable {
 
     public void setCredentials(Credentials credentials) {
         this.credentials = credentials;
+    }
+
+    /** Gives the nodes from 1 on these zones at their next starts. */
+    void setZones(String... zones) {
+        IntStream.range(0, zones.length).forEach(index -> zonesByNodeId.put(index + 1, zones[index]));
     }
 
     void takeSnapshotsOften() {
@@ -134,6 +140,7 @@ public final class TestStore implements AutoCloseable {
         return new StoreNodeOptions(
                 self,
                 self.voter() && !initialVoters.contains(self) ? originalVoters : initialVoters,
+                zonesByNodeId.get(nodeId),
                 getDirectory(nodeId),
                 "127.0.0.1",
                 credentials,
@@ -154,7 +161,7 @@ public final class TestStore implements AutoCloseable {
 
     @CanIgnoreReturnValue
     StoreCreation.Result createStore() {
-        return StoreCreation.createStore(ReplicatedUri.parse(getUri()), credentials, TIMEOUT, _ -> {});
+        return StoreCreation.createStore(ReplicatedUri.parse(getUri()), credentials, TIMEOUT, false, _ -> {});
     }
 
     /** An ID above the initial voters' is a listener of shard 0. */

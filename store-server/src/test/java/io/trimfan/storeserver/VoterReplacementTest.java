@@ -117,7 +117,7 @@ final class VoterReplacementTest {
     private boolean tryStartReplacement(int oldId, int witnessId) {
         store.closePeerPort(4);
         CompletableFuture<?> replacement = CompletableFuture.runAsync(
-                () -> store.createAdmin().replaceVoter(oldId, 4), Thread::startVirtualThread);
+                () -> store.createAdmin().replaceVoter(oldId, 4, false), Thread::startVirtualThread);
         store.awaitStatus(witnessId, status -> hasNewVoter(status) || replacement.isDone());
         boolean hasStarted = hasNewVoter(store.getStatus(witnessId));
         if (!hasStarted) {
@@ -192,7 +192,7 @@ final class VoterReplacementTest {
     private void replaceVoter(int oldId) {
         await().atMost(TestStore.TIMEOUT)
                 .ignoreExceptions()
-                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, 4));
+                .untilAsserted(() -> store.createAdmin().replaceVoter(oldId, 4, false));
     }
 
     /** The old voter cannot be elected, and the others must not be without its log. */

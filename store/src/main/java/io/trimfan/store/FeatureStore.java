@@ -51,24 +51,28 @@ public interface FeatureStore extends AutoCloseable {
      * or {@code redis[s]://HOST:PORT}. A valid URI holds no secret. Only the first kind uses {@code credentials}.
      */
     static FeatureStore open(String uri, Credentials credentials) {
-        return open(uri, credentials, _ -> () -> StoreAccess.READ_WRITE);
+        return open(uri, credentials, null, _ -> () -> StoreAccess.READ_WRITE);
     }
 
     /**
      * Opens a store whose rows a node will serve. While its {@link #getAccess access} forbids them, fetches and writes fail, and
      * the change feed sends no proof.
      *
+     * @param zone reads prefer the replicas in this zone, if it is not null
      * @param identityWatcher receives {@link #fetchStoreId}; normally {@code RegistryClient::watchStoreIdentity}
      */
     static FeatureStore open(
-            String uri, Credentials credentials, Function<Supplier<String>, StoreIdentity> identityWatcher) {
-        StoreBackend backend = openBackend(uri, credentials);
+            String uri,
+            Credentials credentials,
+            @Nullable String zone,
+            Function<Supplier<String>, StoreIdentity> identityWatcher) {
+        StoreBackend backend = openBackend(uri, credentials, zone);
         return new BackedFeatureStore(backend, identityWatcher.apply(backend::fetchStoreId));
     }
 
     /** Returns the {@link #fetchStoreId ID} of the store at {@code uri}, which from then on does not depend on the URI. */
     static String assignStoreId(String uri, Credentials credentials) {
-        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials)) {
+        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials, null)) {
             backend.saveStoreId();
             return backend.fetchStoreId();
         }
@@ -93,14 +97,14 @@ public interface FeatureStore extends AutoCloseable {
                 }
             }
         }
-        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials)) {
+        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials, null)) {
             return backend.setFenced(fenced, ownerId);
         }
     }
 
-    private static StoreBackend openBackend(String uri, Credentials credentials) {
+    private static StoreBackend openBackend(String uri, Credentials credentials, @Nullable String zone) {
         if (uri.startsWith(ReplicatedUri.PREFIX)) {
-            return ReplicatedBackend.open(ReplicatedUri.parse(uri), credentials);
+            return ReplicatedBackend.open(ReplicatedUri.parse(uri), credentials, zone);
         }
         return switch (StoreUri.parse(uri)) {
             case StoreUri.Sqlite sqlite -> SqliteBackend.open(sqlite.file());

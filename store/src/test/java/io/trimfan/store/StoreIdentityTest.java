@@ -31,7 +31,7 @@ class StoreIdentityTest {
         AtomicReference<StoreAccess> access = new AtomicReference<>(StoreAccess.READ_ONLY);
         RecordingListener listener = new RecordingListener(1);
         try (FeatureStore other = FeatureStore.open(getSqliteUri("a"));
-                FeatureStore store = FeatureStore.open(getSqliteUri("a"), Credentials.NONE, _ -> access::get)) {
+                FeatureStore store = FeatureStore.open(getSqliteUri("a"), Credentials.NONE, null, _ -> access::get)) {
             store.subscribe(listener);
             long provenNanos = listener.awaitProof(1);
             assertThat(awaitResult(store.fetchRows(Scope.CANDIDATE, IDS))).containsOnlyNulls();

@@ -105,6 +105,22 @@ class StartHostTest {
                                 line -> assertThat(line).startsWith("admin create-store --cluster logs/cluster.yaml")));
     }
 
+    @Test
+    void passesTheHostsZoneAndRefusesToCreateAShardWithTwoVotersInOne() throws Exception {
+        Files.writeString(
+                directory.resolve("bin/trimfan"), "#!/bin/sh\necho \"$$ $* zone=$TRIMFAN_ZONE\"\nexec sleep 120\n");
+        Files.writeString(
+                directory.resolve("layout.sh"),
+                "store_hosts=(v{1..6})\nhost_zones=([v1]=a [v2]=b [v3]=c [v4]=a [v5]=b [v6]=b)\n");
+
+        assertThatThrownBy(() -> runScript("--create", "layout.sh", "v3", "data", "logs"))
+                .hasMessageContaining("the loss of the zone 'b' would stop the voters of store shard 1;")
+                .hasMessageNotContaining("shard 0");
+        startStoreNode("v3").destroyForcibly();
+
+        assertThat(directory.resolve("logs/store.log")).content().contains("zone=c");
+    }
+
     private void runScript(String... arguments) throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(SCRIPT).directory(directory.toFile());
         builder.command().addAll(List.of(arguments));

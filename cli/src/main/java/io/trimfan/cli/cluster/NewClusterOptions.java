@@ -5,6 +5,7 @@ import io.trimfan.launcher.StoreSpec;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.backend.StoreUri;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start} that describe a new cluster. */
@@ -28,12 +29,20 @@ final class NewClusterOptions extends NodeFlagOptions {
     @Option(names = "--cache-megabytes", paramLabel = "N", description = "Feature cache of each root. Default: 256.")
     private int cacheMegabytes = 256;
 
+    @Option(
+            names = "--zones",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Three or more zones, which the nodes of each role take in rotation. Default: none.")
+    private List<String> zones = List.of();
+
     ClusterSpec toSpec(Path directory) {
         ClusterSpec.Builder spec = ClusterSpec.builder(directory, partitionCount)
                 .replicaCount(replicaCount)
                 .rootCount(rootCount)
                 .featureStore(findStoreSpec(featureStore).orElseGet(this::toExternalStore))
                 .cacheMegabytes(cacheMegabytes)
+                .zones(zones)
                 .detached(true);
         configureNodes(spec);
         return spec.build();

@@ -1,10 +1,12 @@
 package io.trimfan.cli.node;
 
 import com.google.common.net.HostAndPort;
+import io.trimfan.cli.option.ZoneOption;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.NodeOptions;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code root}, {@code leaf} and {@code publisher}. */
@@ -59,9 +61,13 @@ final class NodeFlags {
             description = "Tokens and TLS files. Required beyond loopback.")
     private @Nullable Path credentialsFile;
 
+    @Mixin
+    private ZoneOption zone;
+
     NodeOptions toOptions() {
         return new NodeOptions(
                 id,
+                zone.findZone(),
                 registry,
                 HostAndPort.fromParts(host, port),
                 advertisedAddress,

@@ -34,13 +34,22 @@ public final class CreateStoreCommand implements Runnable {
             description = "How long to wait for all voters. Default: ${DEFAULT-VALUE}.")
     private Duration timeout;
 
+    @Option(
+            names = "--allow-shared-zone",
+            description = "Create the store even if the loss of one zone may stop a shard.")
+    private boolean allowSharedZone;
+
     @Mixin
     private OutputOption output;
 
     @Override
     public void run() {
         StoreCreation.Result result = StoreCreation.createStore(
-                ReplicatedUri.parse(store.getUri()), store.loadCredentials(), timeout, this::recordStore);
+                ReplicatedUri.parse(store.getUri()),
+                store.loadCredentials(),
+                timeout,
+                allowSharedZone,
+                this::recordStore);
         output.printResult(
                 result,
                 () -> output.printLine(

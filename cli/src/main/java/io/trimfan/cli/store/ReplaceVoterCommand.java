@@ -22,9 +22,14 @@ public final class ReplaceVoterCommand implements Runnable {
     @Option(names = "--new", required = true, paramLabel = "ID", description = "A ready listener of the same shard.")
     private int newId;
 
+    @Option(
+            names = "--allow-shared-zone",
+            description = "Replace the voter even if the new one may share a zone with another.")
+    private boolean allowSharedZone;
+
     @Override
     public void run() {
-        store.createAdministration().replaceVoter(oldId, newId);
+        store.createAdministration().replaceVoter(oldId, newId, allowSharedZone);
         output.printResult(
                 Map.of("old", oldId, "new", newId),
                 () -> output.printLine("Node %d is a voter in place of node %d.", newId, oldId));

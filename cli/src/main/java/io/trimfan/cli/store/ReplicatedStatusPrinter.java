@@ -6,12 +6,15 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.StoreAdministration.NodeReport;
 import io.trimfan.storeserver.StoreAdministration.ShardReport;
 import io.trimfan.storeserver.StoreAdministration.StoreReport;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the health of a replicated store. */
 final class ReplicatedStatusPrinter {
+    private static final int ZONE_COLUMN_INDEX = 2;
+
     private ReplicatedStatusPrinter() {}
 
     static void printReport(OutputOption output, StoreReport report) {
@@ -24,13 +27,36 @@ final class ReplicatedStatusPrinter {
                         shard.readable() ? "" : "NOT ",
                         shard.writable() ? "" : "NOT ",
                         shard.redundant() ? "" : "NOT ");
-                output.printTable(
-                        List.of("NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "AGE_MS", "DETAIL"),
-                        shard.nodes().stream()
-                                .map(ReplicatedStatusPrinter::formatNode)
-                                .toList());
+                if (shard.zoneRisk() != null) {
+                    output.printLine("Warning: %s", shard.zoneRisk());
+                }
+                printNodes(output, shard.nodes());
             }
         });
+    }
+
+    /** The column of zones appears only if a node has one. */
+    private static void printNodes(OutputOption output, List<NodeReport> nodes) {
+        List<String> header =
+                new ArrayList<>(List.of("NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "AGE_MS", "DETAIL"));
+        boolean hasZones = nodes.stream().anyMatch(node -> findZone(node) != null);
+        if (hasZones) {
+            header.add(ZONE_COLUMN_INDEX, "ZONE");
+        }
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (NodeReport node : nodes) {
+            List<@Nullable Object> row = new ArrayList<>(formatNode(node));
+            if (hasZones) {
+                row.add(ZONE_COLUMN_INDEX, findZone(node));
+            }
+            rows.add(row);
+        }
+        output.printTable(header, rows);
+    }
+
+    private static @Nullable String findZone(NodeReport node) {
+        NodeStatus status = node.status();
+        return status == null ? null : status.zone();
     }
 
     private static List<? extends @Nullable Object> formatNode(NodeReport node) {

@@ -3,6 +3,7 @@ package io.trimfan.cli.store;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.trimfan.cli.option.ZoneOption;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.StoreNode;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code trimfan store}. On SIGTERM, a leader first hands over to another voter. */
@@ -54,6 +56,9 @@ public final class StoreCommand implements Callable<Integer> {
     @Option(names = "--host", paramLabel = "HOST", description = "The address to listen on. Default: 127.0.0.1.")
     private String host = "127.0.0.1";
 
+    @Mixin
+    private ZoneOption zone;
+
     @Option(
             names = "--credentials",
             paramLabel = "FILE",
@@ -87,6 +92,7 @@ public final class StoreCommand implements Callable<Integer> {
         StoreNode node = new StoreNode(new StoreNodeOptions(
                 selectSelf(initialVoters),
                 initialVoters,
+                zone.findZone(),
                 dataDirectory,
                 host,
                 Credentials.load(credentialsFile),

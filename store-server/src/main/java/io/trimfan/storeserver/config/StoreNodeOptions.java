@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of a store node.
  *
  * @param self one of the {@code initialVoters}, or a node that starts as a listener
  * @param initialVoters the voters that the store is created with, in order of ID
+ * @param zone the availability zone, or null for none
  * @param host the address to listen on
  * @param cacheBytes the limit on the memory of the row cache
  * @param snapshotBytes how much log is applied between two snapshots
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
 public record StoreNodeOptions(
         StoreMember self,
         List<StoreMember> initialVoters,
+        @Nullable String zone,
         Path dataDirectory,
         String host,
         Credentials credentials,

@@ -188,6 +188,13 @@ public final class PeerMonitor {
         return states.size() == otherVoterCount ? states : List.of();
     }
 
+    /** Returns the last status of each other voter of this shard that has ever responded. */
+    public Stream<NodeStatus> listOtherVoterStatuses() {
+        return responsesByNodeId.values().stream()
+                .map(response -> response.state.status())
+                .filter(status -> isOwnVoter(status.nodeId()));
+    }
+
     /** Returns how long a node has not responded to a poll, or null for this node and for none. */
     public @Nullable Long findSilenceMs(@Nullable Integer nodeId) {
         if (nodeId == null || nodeId == options.self().id()) {

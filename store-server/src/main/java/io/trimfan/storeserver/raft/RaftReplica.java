@@ -59,6 +59,7 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     private final StoreMember self;
+    private final @Nullable String zone;
     private final NodeIdentity identity;
     private final PeerMonitor monitor;
     private final VoteGuard guard;
@@ -99,6 +100,7 @@ public final class RaftReplica implements AutoCloseable {
         this.identity = identity;
         this.monitor = monitor;
         self = options.self();
+        zone = options.zone();
         guard = new VoteGuard(self.id(), options.voteGuard(), isCreationPending);
         proofs = new ProofTracker(events::reportProgress);
         peers = new ShardPeers(identity, monitor.getAddresses(), client);
@@ -334,7 +336,8 @@ public final class RaftReplica implements AutoCloseable {
                 proofs.getAppliedIndex(),
                 proofAgeMs,
                 detail,
-                Stream.concat(members.stream(), membersOfOtherShards.stream()).toList());
+                Stream.concat(members.stream(), membersOfOtherShards.stream()).toList(),
+                zone);
     }
 
     private static @Nullable Long findAgeMs(@Nullable Proof proof) {

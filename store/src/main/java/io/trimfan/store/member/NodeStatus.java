@@ -1,5 +1,6 @@
 package io.trimfan.store.member;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.trimfan.store.backend.WriteFence;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param proofAgeMs how long ago the node last had every acknowledged write, or null if it has no proof
  * @param detail why the node is not readable, writable or voting; otherwise empty
  * @param members the known members of every shard
+ * @param zone the availability zone, or null for none
  */
 public record NodeStatus(
         @Nullable UUID storeId,
@@ -33,7 +35,8 @@ public record NodeStatus(
         long appliedIndex,
         @Nullable Long proofAgeMs,
         String detail,
-        List<StoreMember> members) {
+        List<StoreMember> members,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
     public static final String UNFINISHED_IMPORT_DETAIL =
             "a restore or copy into the feature store has not finished, so it may lack rows; wait for that command, or if"
                     + " it has failed or was killed, repeat it with a new store";
@@ -41,6 +44,25 @@ public record NodeStatus(
     /** A shard with a fence or an unfinished import is {@link #writable}, since it must commit their end. Only {@link #detail} shows them. */
     public boolean acceptsChanges() {
         return writable && !detail.equals(WriteFence.MESSAGE) && !detail.equals(UNFINISHED_IMPORT_DETAIL);
+    }
+
+    public NodeStatus withZone(@Nullable String otherZone) {
+        return new NodeStatus(
+                storeId,
+                nodeId,
+                shard,
+                shardCount,
+                role,
+                readable,
+                writable,
+                voting,
+                leaderId,
+                term,
+                appliedIndex,
+                proofAgeMs,
+                detail,
+                members,
+                otherZone);
     }
 
     /** Returns the voters of this node's shard. */

@@ -44,6 +44,7 @@ final class ConnectionPool {
     private final Function<HostAndPort, CompletableFuture<NodeConnection>> connector;
     private final List<HostAndPort> seeds;
     private final UUID storeId;
+    private final @Nullable String zone;
     private final Map<HostAndPort, Endpoint> endpoints = new HashMap<>();
     private final Map<Integer, ShardTime> timesByShard = new HashMap<>();
     private volatile long lastHandshakeNanos = System.nanoTime();
@@ -52,11 +53,13 @@ final class ConnectionPool {
             Scheduler scheduler,
             Function<HostAndPort, CompletableFuture<NodeConnection>> connector,
             List<HostAndPort> seeds,
-            UUID storeId) {
+            UUID storeId,
+            @Nullable String zone) {
         this.scheduler = scheduler;
         this.connector = connector;
         this.seeds = seeds;
         this.storeId = storeId;
+        this.zone = zone;
     }
 
     /** Returns the open connections to the replicas of {@code shard}. */
@@ -75,6 +78,11 @@ final class ConnectionPool {
             }
         }
         return replicas;
+    }
+
+    /** Whether this client has a zone, and the node of {@code connection} is in it. */
+    boolean isInOwnZone(NodeConnection connection) {
+        return zone != null && zone.equals(connection.getStatus().zone());
     }
 
     /** Returns a time at which the process of every connected member was already running. Any thread may call this. */

@@ -32,6 +32,9 @@ final class HedgedRead<R extends Reply> {
 
     private static final int PROGRESS_RANK_COUNT = 3;
 
+    /** A replica in the client's zone gets every read until its cost is 4 times another's, and none from 16 times on. */
+    private static final double OWN_ZONE_COST_FACTOR = 1.0 / 8;
+
     private final ConnectionPool pool;
     private final int shard;
     private final HedgePolicy policy;
@@ -178,6 +181,7 @@ final class HedgedRead<R extends Reply> {
             double cost = Math.max(HedgePolicy.MIN_DELAY_NANOS / 2.0, (double)
                             replica.getDetector().estimateLatencyNanos(nowNanos))
                     * (1 + replica.getPendingCount())
+                    * (pool.isInOwnZone(replica) ? OWN_ZONE_COST_FACTOR : 1)
                     * ThreadLocalRandom.current().nextDouble(1, 2);
             if (!triedReplicas.contains(replica) && (rank < bestRank || (rank == bestRank && cost < bestCost))) {
                 best = replica;

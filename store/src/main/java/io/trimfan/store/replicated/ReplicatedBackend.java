@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The backend of {@code trimfan://} URIs. One event loop runs all its connections, timers and callbacks. */
 public final class ReplicatedBackend implements StoreBackend {
@@ -42,11 +43,11 @@ public final class ReplicatedBackend implements StoreBackend {
     private final List<ShardClient> shards;
     private volatile boolean isImporting;
 
-    private ReplicatedBackend(ReplicatedUri uri, NodeConnector connector) {
+    private ReplicatedBackend(ReplicatedUri uri, NodeConnector connector, @Nullable String zone) {
         this.connector = connector;
         NodeStatus status = StoreStatusClient.discoverStore(uri, connector);
         storeId = requireNonNull(status.storeId());
-        pool = new ConnectionPool(connector.getScheduler(), connector::connect, uri.addresses(), storeId);
+        pool = new ConnectionPool(connector.getScheduler(), connector::connect, uri.addresses(), storeId, zone);
         shards = IntStream.range(0, status.shardCount())
                 .mapToObj(shard -> new ShardClient(shard, connector, pool))
                 .toList();
@@ -54,10 +55,10 @@ public final class ReplicatedBackend implements StoreBackend {
     }
 
     /** Blocks until a node has named its store. */
-    public static ReplicatedBackend open(ReplicatedUri uri, Credentials credentials) {
+    public static ReplicatedBackend open(ReplicatedUri uri, Credentials credentials, @Nullable String zone) {
         NodeConnector connector = new NodeConnector(credentials);
         try {
-            return new ReplicatedBackend(uri, connector);
+            return new ReplicatedBackend(uri, connector, zone);
         } catch (RuntimeException e) {
             connector.close();
             throw e;

@@ -134,7 +134,8 @@ public final class StoreCodec {
                 yield FAILURE;
             }
             case Reply.Status reply -> {
-                writeBytes(body, Json.toBytes(reply.status()));
+                writeBytes(
+                        body, Json.toBytes(protocolVersion < 5 ? reply.status().withZone(null) : reply.status()));
                 if (protocolVersion < 3 || reply.timeMillis() == null) {
                     yield STATUS;
                 }

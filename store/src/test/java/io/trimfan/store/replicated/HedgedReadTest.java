@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads of one shard, on a simulated clock. */
 class HedgedReadTest {
     private static final UUID STORE_ID = new UUID(1, 1);
+    private static final String ZONE = "own";
     private static final int REPLICA_COUNT = 8;
     private static final int READ_COUNT = 1000;
     private static final int READ_INTERVAL_MILLIS = 10;
@@ -41,7 +42,8 @@ class HedgedReadTest {
             scheduler,
             address -> nodes.get(address.getPort()).openConnection(),
             nodes.stream().map(node -> node.connection.getAddress()).toList(),
-            STORE_ID);
+            STORE_ID,
+            ZONE);
     private final HedgePolicy policy = new HedgePolicy();
     private int sentFetchCount;
 
@@ -59,6 +61,8 @@ class HedgedReadTest {
         private long fetchNanos = MILLISECONDS.toNanos(1);
         private long idleNanos;
         private long ageNanos;
+        private String zone = "other";
+        private int fetchCount;
 
         FakeNode(int nodeId) {
             this.nodeId = nodeId;
@@ -82,6 +86,7 @@ class HedgedReadTest {
             idleNanos = Math.max(idleNanos, scheduler.getNanoTime());
             if (envelope.message() instanceof Request.Fetch) {
                 sentFetchCount++;
+                fetchCount++;
                 idleNanos += fetchNanos;
                 reply = new Reply.Rows(1, ageNanos, new byte[0][], new long[0]);
             } else {
@@ -100,7 +105,8 @@ class HedgedReadTest {
                                 1,
                                 0L,
                                 "",
-                                List.of()),
+                                List.of(),
+                                zone),
                         null);
             }
             scheduler.schedule(
@@ -132,6 +138,40 @@ class HedgedReadTest {
         assertThat(countAnsweredReads()).isPositive();
 
         assertThat(sentFetchCount).isLessThan(READ_COUNT * 5 / 4);
+    }
+
+    @Test
+    void readsStayInTheOwnZone() {
+        FakeNode local = moveNodeToOwnZone();
+
+        assertThat(countAnsweredReads()).isEqualTo(READ_COUNT);
+        assertThat(local.fetchCount).isEqualTo(READ_COUNT);
+    }
+
+    @Test
+    void readsLeaveTheOwnZoneAsFarAsItIsSaturated() {
+        FakeNode local = moveNodeToOwnZone();
+        local.fetchNanos = MILLISECONDS.toNanos(2 * READ_INTERVAL_MILLIS);
+
+        assertThat(countAnsweredReads()).isGreaterThan(READ_COUNT - 3);
+        assertThat(local.fetchCount).isBetween(1, READ_COUNT / 2);
+    }
+
+    @Test
+    void readsLeaveAStaleReplicaInTheOwnZone() {
+        FakeNode local = moveNodeToOwnZone();
+        local.ageNanos = SECONDS.toNanos(2);
+
+        assertThat(countAnsweredReads()).isEqualTo(READ_COUNT);
+        assertThat(local.fetchCount).isOne();
+    }
+
+    private FakeNode moveNodeToOwnZone() {
+        FakeNode node = nodes.get(3);
+        node.zone = ZONE;
+        var _ = node.connection.sendRequest(new Request.ReadStatus());
+        scheduler.advanceToMillis(1);
+        return node;
     }
 
     @Test

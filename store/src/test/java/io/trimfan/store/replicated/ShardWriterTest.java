@@ -136,7 +136,8 @@ class ShardWriterTest {
                 scheduler,
                 _ -> connection.sendRequest(new Request.ReadStatus()).thenApply(_ -> connection),
                 List.of(connection.getAddress()),
-                STORE_ID);
+                STORE_ID,
+                null);
         pool.refreshConnections();
         scheduler.advanceToMillis(0);
         return new ShardWriter(0, pool, scheduler).commitBatches(List.of(new ShardWriter.Batch(List.of(), List.of())));
@@ -149,7 +150,21 @@ class ShardWriterTest {
     private Reply createStatus() {
         return new Reply.Status(
                 new NodeStatus(
-                        STORE_ID, 1, 0, 1, NodeStatus.RaftRole.LEADER, true, true, true, 1, 1, 1, 0L, "", List.of()),
+                        STORE_ID,
+                        1,
+                        0,
+                        1,
+                        NodeStatus.RaftRole.LEADER,
+                        true,
+                        true,
+                        true,
+                        1,
+                        1,
+                        1,
+                        0L,
+                        "",
+                        List.of(),
+                        null),
                 getNowMillis());
     }
 }

@@ -1,5 +1,6 @@
 package io.trimfan.store.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -84,6 +85,17 @@ final class StoreCodecTest {
     }
 
     @Test
+    void clientOfVersion4GetsNoZoneKey() {
+        StoreMessage status = createMessages(1, new byte[0], true).stream()
+                .filter(Reply.Status.class::isInstance)
+                .findAny()
+                .orElseThrow();
+
+        assertThat(encodeFrame(1, status, 5).body().buffer().toString(UTF_8)).contains("zone");
+        assertThat(encodeFrame(1, status, 4).body().buffer().toString(UTF_8)).doesNotContain("zone");
+    }
+
+    @Test
     void thePropertiesCoverEveryMessage() {
         assertThat(createMessages(1, new byte[0], true).stream()
                         .map(Object::getClass)
@@ -136,7 +148,8 @@ final class StoreCodecTest {
                                 number,
                                 4L,
                                 "",
-                                List.of(StoreMember.parse(1, 0, "[::1]:7400", flag))),
+                                List.of(StoreMember.parse(1, 0, "[::1]:7400", flag)),
+                                flag ? "west" : null),
                         flag ? Long.valueOf(number) : null),
                 new Reply.Rows(
                         number, ~number, new byte[][] {bytes, null}, flag ? new long[] {number, 1} : new long[0]),

@@ -37,7 +37,8 @@ enum FaultKind {
     INBOUND_CUT(4),
     WRONG_CLOCK(4),
     SLOW_CATCH_UP(3),
-    RESTART_BESIDE_LOST_VOTER(4);
+    RESTART_BESIDE_LOST_VOTER(4),
+    LOSE_ZONE(6);
 
     private final int weight;
 
@@ -86,6 +87,7 @@ enum FaultKind {
             case INBOUND_CUT -> NetworkFaults.dropInboundConnections(context);
             case SLOW_CATCH_UP -> DiskFaults.catchUpSlowly(context);
             case RESTART_BESIDE_LOST_VOTER -> ProcessFaults.restartBesideLostVoter(context);
+            case LOSE_ZONE -> NetworkFaults.loseZone(context);
             case WRONG_CLOCK -> ProcessFaults.leadWithWrongClock(context);
         }
     }

@@ -139,7 +139,9 @@ record IsolatedCluster(
             Host host = network.addHost();
             String command =
                     "root --cache-megabytes=4 --feature-store=" + storeUri + options.formatted(id, host.address());
-            nodes.add(new NodeProcess(installation, id, host, PORT, command));
+            NodeProcess root = new NodeProcess(installation, id, host, PORT, command);
+            root.setZone("zone-" + nodes.size());
+            nodes.add(root);
         }
         List<NodeProcess> roots = List.copyOf(nodes);
         for (String partition : Stream.concat(Group.PARTITIONS.stream(), Stream.of(CounterEvent.PARTITION))

@@ -19,6 +19,27 @@ final class NetworkFaults {
                 });
     }
 
+    /** Kills or cuts off the store nodes of one zone, in every shard at once. The roots that prefer them keep running. */
+    static void loseZone(FaultContext context) {
+        StoreNode target = context.drawNode();
+        String zone = target.process().getZone();
+        List<StoreNode> lostNodes = context.getStore().listNodes().stream()
+                .filter(node -> node.process().getZone().equals(zone))
+                .toList();
+        boolean isKilled = context.random().nextBoolean();
+        context.injectFault(
+                Severity.SINGLE, "%s %s: %s".formatted(isKilled ? "dead" : "isolated", zone, lostNodes), () -> {
+                    for (StoreNode node : lostNodes) {
+                        if (isKilled) {
+                            node.process().kill();
+                        } else {
+                            context.getNetwork().disconnectHost(node.getHost(), context.listPeerAndRootHosts(node));
+                        }
+                    }
+                    context.statusCheck().expectLostNode(target, context.sleepBetween(4, 8));
+                });
+    }
+
     static void isolateLeaderFromRoots(FaultContext context) {
         StoreNode leader = context.findLeader();
         context.injectFault(Severity.SINGLE, context.describeNode(leader), () -> {

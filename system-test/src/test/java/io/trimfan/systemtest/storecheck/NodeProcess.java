@@ -50,6 +50,7 @@ final class NodeProcess {
     private Path executable;
     private Process process;
     private boolean isPaused;
+    private String zone = "";
 
     /** The words of {@code command} are separated by spaces, and the first is the role. */
     NodeProcess(Installation installation, String name, Host host, int httpPort, String command) {
@@ -83,6 +84,15 @@ final class NodeProcess {
 
     boolean isRunning() {
         return isStarted() && !isPaused;
+    }
+
+    String getZone() {
+        return zone;
+    }
+
+    /** Takes effect at the next start. The zone is passed in the environment, which an earlier release ignores. */
+    void setZone(String zone) {
+        this.zone = zone;
     }
 
     /** Takes effect at the next start. */
@@ -125,6 +135,7 @@ final class NodeProcess {
                 .putIfAbsent(
                         "TRIMFAN_%s_JAVA_OPTIONS".formatted(arguments.getFirst().toUpperCase(Locale.ROOT)),
                         JAVA_OPTIONS);
+        builder.environment().put("TRIMFAN_ZONE", zone);
         builder.environment().putAll(environment);
         process = Commands.startProcess(builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(

@@ -143,8 +143,10 @@ final class StoreNodes {
         Disk disk = new Disk(nodeName);
         String command = "store --id=%d --members=%s --data-directory=%s%s %s"
                 .formatted(id, formatMembers(), disk.getDataDirectory(), listenerOptions, optionsByShard.apply(shard));
-        return new StoreNode(
-                id, shard, new NodeProcess(installation, nodeName, host, StoreNode.ADMIN_PORT, command), disk);
+        NodeProcess process = new NodeProcess(installation, nodeName, host, StoreNode.ADMIN_PORT, command);
+        // Each listener has a zone of its own, so it can replace any voter.
+        process.setZone("zone-" + (listenerOptions.isEmpty() ? id % VOTERS_PER_SHARD : id));
+        return new StoreNode(id, shard, process, disk);
     }
 
     private String formatMembers() {
