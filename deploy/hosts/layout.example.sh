@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2034
-# A layout file for start-host: the cluster on which docs/performance.md measures the main workload. A host may have several roles.
+# A layout file for start-host and bench-host: the cluster on which docs/performance.md measures the main workload. A host may have several roles.
 
 # The files of 'trimfan credentials generate'. A host needs only its roles' files.
 secrets=/etc/trimfan
@@ -7,7 +7,7 @@ secrets=/etc/trimfan
 registry_hosts=(registry{0..2})
 root_hosts=(root{0..1})
 
-# Hosts that run no node, and only need cluster.yaml.
+# Hosts that run no node, and only need cluster.yaml. They are the drivers of bench-host.
 client_hosts=(driver0)
 
 # The voters of the feature store. Every three are a shard. This list must not change after the first start.
@@ -34,3 +34,7 @@ store_options=()
 publisher_options=()
 root_options=()
 leaf_options=()
+
+# For bench-host only: the workload whose rows it loads, and where the first driver writes the reports.
+workload=/opt/trimfan/workloads/wanderpost.json
+report_directory=/var/log/trimfan

@@ -103,6 +103,8 @@ class BenchCommandsTest {
         assertThat(report.at("/unscored_reasons/ENTITY_NOT_FOUND").asInt()).isPositive();
         assertThat(report.at("/bytes/worst_leaf_ratio").asDouble()).isPositive();
         assertThat(report.at("/cpu_ms_per_request/root").asDouble()).isPositive();
+        assertThat(report.at("/time_profile/stages_ms/leaf/p50").asDouble()).isPositive();
+        assertThat(report.at("/time_profile/leaf_micros_per_frame").asDouble()).isPositive();
         assertThat(report.at("/root_stages_ms/total/p50").asDouble()).isPositive();
     }
 }

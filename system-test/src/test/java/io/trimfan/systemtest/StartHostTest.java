@@ -121,6 +121,40 @@ class StartHostTest {
         assertThat(directory.resolve("logs/store.log")).content().contains("zone=c");
     }
 
+    @Test
+    void rootOfANewClusterWaitsForTheStore() throws Exception {
+        Files.writeString(
+                directory.resolve("bin/trimfan"),
+                "#!/bin/sh\necho \"$*\"\n[ \"$2\" != store-status ] || [ -e created ]\n");
+        Files.writeString(directory.resolve("layout.sh"), "store_hosts=(v1)\nroot_hosts=(a)\n");
+        Path logFile = directory.resolve("logs/r0.log");
+
+        runScript("--create", "layout.sh", "a", "data", "logs");
+        try {
+            await().atMost(TestCluster.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> Files.readAllLines(logFile).size() >= 2);
+            assertThat(logFile).content().doesNotContain("root --id");
+        } finally {
+            Files.createFile(directory.resolve("created"));
+        }
+        await().atMost(TestCluster.TIMEOUT)
+                .until(() -> Files.readString(logFile).contains("root --id r0"));
+    }
+
+    @Test
+    void stopsOnlyTheGivenRoles() throws Exception {
+        Files.writeString(directory.resolve("layout.sh"), "store_hosts=(a)\npublisher_hosts=(a)\n");
+        ProcessHandle publisher = startNode("a", "publisher");
+        ProcessHandle store = startStoreNode("a");
+
+        runScript("--stop", "--roles", "publisher,leaf", "layout.sh", "a", "data", "logs");
+
+        assertThat(Path.of("/proc/" + publisher.pid(), "fd/1")).doesNotExist();
+        assertThat(Path.of("/proc/" + store.pid(), "fd/1")).exists();
+        store.destroyForcibly();
+    }
+
     private void runScript(String... arguments) throws IOException, InterruptedException {
         ProcessBuilder builder = new ProcessBuilder(SCRIPT).directory(directory.toFile());
         builder.command().addAll(List.of(arguments));

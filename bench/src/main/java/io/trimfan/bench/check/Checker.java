@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.bench.driver.Exchange;
-import io.trimfan.bench.driver.ExchangeLog;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedFeature;
 import io.trimfan.bench.generator.ModelGenerator;
@@ -15,19 +14,16 @@ import io.trimfan.bench.generator.RequestGenerator;
 import io.trimfan.bench.history.History;
 import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.Trial;
-import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Checks every response of a trial. Thread-safe. */
 public final class Checker {
-    private static final int QUEUED_EXCHANGES_PER_THREAD = 16;
 
     final Trial trial;
     final Dataset dataset;
@@ -40,7 +36,7 @@ public final class Checker {
 
     final RowBlock.Layout layout;
 
-    @SuppressWarnings("ThreadLocalUsage") // The blocks belong to this layout, and to threads that end with checkLog.
+    @SuppressWarnings("ThreadLocalUsage") // The blocks belong to this layout, and to threads that end with the check.
     final ThreadLocal<RowBlock> blocks;
     /** By model index and version. */
     final Table<Integer, String, ReferenceModel> models;
@@ -65,19 +61,31 @@ public final class Checker {
                 Tables.transformValues(generator.copyVersions(), spec -> new ReferenceModel(spec, layout)));
     }
 
-    /** Checks a driver's log on all cores. */
-    public Tally checkLog(Path logFile) {
+    /** Checks every batch that no other machine does, and returns the total of all. */
+    public Tally checkQueue(CheckQueue queue) {
+        runOnAllCores(() -> {
+            for (CheckQueue.Batch batch = queue.takeLocalBatch(); batch != null; batch = queue.takeLocalBatch()) {
+                queue.completeBatch(batch.index(), checkExchanges(batch.exchanges()));
+            }
+            return null;
+        });
+        return queue.getTotal();
+    }
+
+    static void runOnAllCores(Callable<?> task) {
         int threadCount = Runtime.getRuntime().availableProcessors();
-        Tally total = Tally.createEmpty();
-        Queue<Future<Tally>> pending = new ArrayDeque<>();
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-            ExchangeLog.readExchanges(logFile, exchange -> {
-                pending.add(executor.submit(() -> checkExchange(exchange)));
-                if (pending.size() > threadCount * QUEUED_EXCHANGES_PER_THREAD) {
-                    total.addAll(Futures.getUnchecked(pending.remove()));
-                }
-            });
-            pending.forEach(tally -> total.addAll(Futures.getUnchecked(tally)));
+            IntStream.range(0, threadCount)
+                    .mapToObj(_ -> executor.submit(task))
+                    .toList()
+                    .forEach(Futures::getUnchecked);
+        }
+    }
+
+    Tally checkExchanges(List<Exchange> exchanges) throws InvalidProtocolBufferException {
+        Tally total = Tally.createEmpty();
+        for (Exchange exchange : exchanges) {
+            total.addAll(checkExchange(exchange));
         }
         return total;
     }

@@ -87,6 +87,9 @@ final class ResponseCheck {
                 tally.slowLeaves().put(exchange.stages().slowestLeaf(), 1L);
             }
         }
+        if (exchange.scheduledAt() >= 0) {
+            tally.stages().addRequest(exchange.latency() * 1000, exchange.stages());
+        }
         Outcome outcome = new Outcome(
                 exchange.scheduledAt(),
                 (float) (exchange.sendDelay() * 1000),

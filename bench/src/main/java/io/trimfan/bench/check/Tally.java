@@ -21,6 +21,7 @@ import java.util.TreeMap;
  * @param secondsByRollback from the start of each rollback to the last response from a version that it withdrew
  * @param countsByModelAndVersion the results after the warm-up
  * @param rowAges the longest times from the write that superseded a row to a request that still used it
+ * @param stages those of the requests after the warm-up
  */
 public record Tally(
         List<Outcome> outcomes,
@@ -36,7 +37,8 @@ public record Tally(
         Map<String, Long> scoreCountByLeaf,
         Map<String, Double> secondsByRollback,
         Map<String, Map<String, VersionCounts>> countsByModelAndVersion,
-        Map<Period, Double> rowAges) {
+        Map<Period, Double> rowAges,
+        StageHistogram stages) {
     /** Selects the limit on a row's age. */
     public enum Period {
         STEADY,
@@ -59,11 +61,13 @@ public record Tally(
                 new HashMap<>(),
                 new HashMap<>(),
                 new HashMap<>(),
-                new EnumMap<>(Period.class));
+                new EnumMap<>(Period.class),
+                StageHistogram.createEmpty());
     }
 
     public void addAll(Tally other) {
         outcomes.addAll(other.outcomes);
+        stages.addAll(other.stages);
         addCounts(violations, other.violations);
         other.examples.forEach(examples::putIfAbsent);
         addCounts(failureStatuses, other.failureStatuses);
@@ -99,7 +103,7 @@ public record Tally(
                 .toList();
     }
 
-    private static <K> void addCounts(Map<K, Long> counts, Map<K, Long> additions) {
+    static <K> void addCounts(Map<K, Long> counts, Map<K, Long> additions) {
         additions.forEach((key, count) -> counts.merge(key, count, Long::sum));
     }
 }

@@ -28,15 +28,20 @@ public final class DriverProcess implements AutoCloseable {
     private final ChildProcess process = new ChildProcess(
             DriverProcess.class, "-Xms768m", "-Xmn256m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
 
-    /** Starts the process, and returns once it has warmed up. */
-    public DriverProcess(Workload workload) {
+    /** Starts the process with {@code threadCount} event loops, and returns once it has warmed up. */
+    public DriverProcess(Workload workload, int threadCount) {
+        process.sendCommand(threadCount);
         runCommand(workload);
+    }
+
+    /** Leaves most cores to a cluster on the same machine. */
+    public static int getDefaultThreadCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
     }
 
     /** The child's side of the constructor, {@link #prepareTrial} and {@link #sendTraffic}. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        int threadCount =
-                Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS);
+        int threadCount = ChildProcess.readCommand(Integer.class);
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("driver", true), EpollIoHandler.newFactory());
         DriverWarmUp.warmUp(ChildProcess.readCommand(Workload.class), eventLoops);

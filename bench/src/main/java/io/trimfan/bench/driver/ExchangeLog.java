@@ -5,22 +5,23 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.trimfan.bench.history.BenchClock;
-import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 
 /** The file through which a driver passes its exchanges to the checker. A thread of its own does the writing. */
 public final class ExchangeLog implements AutoCloseable {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int BUFFER_SIZE = 1 << 18;
     private static final int MAX_QUEUED_BYTES = 256 << 20;
     private static final int EXCHANGE_OVERHEAD_BYTES = 128;
@@ -31,31 +32,67 @@ public final class ExchangeLog implements AutoCloseable {
     private final CompletableFuture<?> writer;
     private volatile boolean closed;
 
-    ExchangeLog(Path file) {
+    public ExchangeLog(Path file) {
         writer = CompletableFuture.runAsync(
                 () -> writeExchanges(file),
                 Thread.ofPlatform().name("exchange-log").daemon()::start);
     }
 
-    /** Passes every exchange in {@code file} to {@code consumer}, in constant memory. */
-    public static void readExchanges(Path file, Consumer<Exchange> consumer) {
-        try (InputStream stream = new BufferedInputStream(Files.newInputStream(file), BUFFER_SIZE)) {
-            CodedInputStream input = CodedInputStream.newInstance(stream);
+    /** Reads a log in constant memory. Not thread-safe. */
+    public static final class Reader implements AutoCloseable {
+        private final InputStream stream;
+        private final CodedInputStream input;
+
+        public Reader(Path file) throws IOException {
+            stream = Files.newInputStream(file);
+            input = CodedInputStream.newInstance(stream, BUFFER_SIZE);
             int version = input.readUInt32();
             if (version != FORMAT_VERSION) {
+                stream.close();
                 throw invalidArgument("%s has format version %d, expected %d", file, version, FORMAT_VERSION);
             }
-            while (!input.isAtEnd()) {
-                consumer.accept(Exchange.readFrom(input));
-                input.resetSizeCounter();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        }
+
+        /** Returns the next exchanges, which are fewer than {@code maxCount} only at the end. */
+        public List<Exchange> readExchanges(int maxCount) throws IOException {
+            return ExchangeLog.readExchanges(input, maxCount);
+        }
+
+        @Override
+        public void close() throws IOException {
+            stream.close();
         }
     }
 
+    public static byte[] encodeExchanges(List<Exchange> exchanges) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        try {
+            for (Exchange exchange : exchanges) {
+                exchange.writeTo(output);
+            }
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    public static List<Exchange> decodeExchanges(byte[] bytes, int offset) throws IOException {
+        return readExchanges(CodedInputStream.newInstance(bytes, offset, bytes.length - offset), Integer.MAX_VALUE);
+    }
+
+    private static List<Exchange> readExchanges(CodedInputStream input, int maxCount) throws IOException {
+        List<Exchange> exchanges = new ArrayList<>();
+        while (exchanges.size() < maxCount && !input.isAtEnd()) {
+            exchanges.add(Exchange.readFrom(input));
+            input.resetSizeCounter();
+        }
+        return exchanges;
+    }
+
     /** Thread-safe. Blocks only if the disk is far behind. {@link #close} reports a failed write. */
-    void addExchange(Exchange exchange) {
+    public void addExchange(Exchange exchange) {
         while (!freeBytes.tryAcquire(estimateSize(exchange))) {
             if (writer.isDone()) {
                 return;

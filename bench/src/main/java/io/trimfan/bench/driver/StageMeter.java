@@ -65,6 +65,9 @@ final class StageMeter {
         stages.put(Cause.EARLIER_ATTEMPT, (float) ((attemptStart - sentAt) * 1000));
         stages.merge(Cause.CLIENT_TO_ROOT, (float) outboundMillis, Float::sum);
         stages.put(Cause.ROOT_TO_CLIENT, (float) (networkMillis - outboundMillis));
-        return new StageTimes(stages, slowestLeaf);
+        return new StageTimes(
+                stages,
+                slowestLeaf,
+                reply.root().getHostString() + ":" + reply.root().getPort());
     }
 }

@@ -12,9 +12,10 @@ import java.util.Set;
  *
  * @param millisByStage empty if the root reported no timing
  * @param slowestLeaf the leaf that answered last, or else a partition that did not answer
+ * @param root the {@code HOST:PORT} that answered
  */
-public record StageTimes(Map<Cause, Float> millisByStage, String slowestLeaf) {
-    public static final StageTimes UNKNOWN = new StageTimes(Map.of(), "");
+public record StageTimes(Map<Cause, Float> millisByStage, String slowestLeaf, String root) {
+    public static final StageTimes UNKNOWN = new StageTimes(Map.of(), "", "");
 
     /** Returns the longest of {@code stages}, or {@code UNEXPLAINED} if their times are unknown. */
     public Cause findLongest(Set<Cause> stages) {
@@ -32,6 +33,7 @@ public record StageTimes(Map<Cause, Float> millisByStage, String slowestLeaf) {
             output.writeFloatNoTag(stage.getValue());
         }
         output.writeStringNoTag(slowestLeaf);
+        output.writeStringNoTag(root);
     }
 
     static StageTimes readFrom(CodedInputStream input) throws IOException {
@@ -39,6 +41,6 @@ public record StageTimes(Map<Cause, Float> millisByStage, String slowestLeaf) {
         for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
             millisByStage.put(Cause.valueOf(input.readString()), input.readFloat());
         }
-        return new StageTimes(millisByStage, input.readString());
+        return new StageTimes(millisByStage, input.readString(), input.readString());
     }
 }

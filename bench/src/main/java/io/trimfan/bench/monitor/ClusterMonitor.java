@@ -27,6 +27,8 @@ public final class ClusterMonitor {
     private static final int ROOT_PERIOD_SECONDS = 1;
     // A scrape costs a leaf as much CPU as dozens of requests, so leaves are scraped rarely and at different times.
     private static final int LEAF_PERIOD_SECONDS = 5;
+    // With more nodes the periods grow, so that the scrapes do not take the first driver's cores and link.
+    private static final double MAX_SCRAPES_PER_SECOND = 30;
     private static final int PROCESS_PERIOD_SECONDS = 5;
     // All nodes are scraped at once when counting starts. That burst belongs in the warm-up.
 
@@ -41,6 +43,7 @@ public final class ClusterMonitor {
     private final Map<Integer, Double> sentBytesBySecond = new TreeMap<>();
     private final Map<Integer, Double> responseCountBySecond = new TreeMap<>();
 
+    private final Map<String, Measurements.LeafLoad> loadByLeaf = new TreeMap<>();
     private double loadedBytes;
 
     private volatile double origin;
@@ -65,7 +68,9 @@ public final class ClusterMonitor {
         scrapers.keySet().stream()
                 .collect(partitioningBy(endpoint -> endpoint.role() == NodeRole.ROOT))
                 .forEach((isRoot, endpoints) -> {
-                    double period = isRoot ? ROOT_PERIOD_SECONDS : LEAF_PERIOD_SECONDS;
+                    double period = Math.max(
+                            isRoot ? ROOT_PERIOD_SECONDS : LEAF_PERIOD_SECONDS,
+                            Math.ceil(endpoints.size() / MAX_SCRAPES_PER_SECOND));
                     // Simultaneous scrapes would delay the responses that arrive on this machine's link.
                     for (int index = 0; index < endpoints.size(); index++) {
                         MetricsEndpoint endpoint = endpoints.get(index);
@@ -94,7 +99,8 @@ public final class ClusterMonitor {
                 interruptedLeaves,
                 sentBytesBySecond,
                 responseCountBySecond,
-                processSampler.getSamples());
+                processSampler.getSamples(),
+                loadByLeaf);
     }
 
     private CompletableFuture<?> startSchedule(double offset, double period, TrialClock clock, Runnable task) {
@@ -156,6 +162,15 @@ public final class ClusterMonitor {
         increase.bySeries().forEach((series, value) -> counters.merge(series, value, Double::sum));
         cpuSecondsByRole.merge(
                 endpoint.role().toString(), increase.getValue(CounterScraper.CPU_NANOS) / 1e9, Double::sum);
+        if (partition != null) {
+            loadByLeaf.merge(
+                    endpoint.nodeId(),
+                    new Measurements.LeafLoad(
+                            partition,
+                            increase.getValue("trimfan_leaf_scored_requests_total"),
+                            increase.getValue(CounterScraper.CPU_NANOS) / 1e9),
+                    Measurements.LeafLoad::addLoad);
+        }
         addRate(increase, "trimfan_root_sent_bytes_total", sentBytesBySecond);
         addRate(increase, "trimfan_root_responses_total", responseCountBySecond);
     }

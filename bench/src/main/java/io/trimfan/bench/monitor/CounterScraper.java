@@ -55,7 +55,9 @@ public final class CounterScraper {
         boolean restarted = !Objects.equals(values.get(START_TIME), previousValues.get(START_TIME));
         Map<String, Double> bySeries = new HashMap<>();
         values.forEach((series, value) -> bySeries.merge(
-                VERSION_LABELS.matcher(series).replaceAll("").replace("{}", ""),
+                series.contains("model=") || series.contains("version=")
+                        ? VERSION_LABELS.matcher(series).replaceAll("").replace("{}", "")
+                        : series,
                 restarted ? value : value - previousValues.getOrDefault(series, 0.0),
                 Double::sum));
         Increase increase = new Increase(previousTime, BenchClock.getSeconds(), restarted, bySeries);

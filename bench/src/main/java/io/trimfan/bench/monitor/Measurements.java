@@ -23,7 +23,14 @@ public record Measurements(
         Set<String> interruptedLeaves,
         Map<Integer, Double> sentBytesBySecond,
         Map<Integer, Double> responseCountBySecond,
-        List<ResourceSample> resources) {
+        List<ResourceSample> resources,
+        Map<String, LeafLoad> loadByLeaf) {
+    /** The frames that a leaf scored since {@code start}, and its process's CPU time. */
+    public record LeafLoad(String partition, double frameCount, double cpuSeconds) {
+        public LeafLoad addLoad(LeafLoad other) {
+            return new LeafLoad(partition, frameCount + other.frameCount, cpuSeconds + other.cpuSeconds);
+        }
+    }
 
     /** The increase of one leaf's counters between two scrapes. */
     public record LeafInterval(

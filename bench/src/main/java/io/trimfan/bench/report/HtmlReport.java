@@ -20,6 +20,8 @@ public final class HtmlReport {
             .PASSED { color: #009e73 }
             .FAILED { color: #d55e00 }
             th { text-align: left; vertical-align: top; padding-right: 1.5em; white-space: nowrap }
+            .figures { margin: 1.5em 0 }
+            .figures th { white-space: normal }
             figure { margin: 1.5em 0 }
             figcaption span { margin-left: 1.2em; border-bottom: 3px solid }
             svg text { font-size: 11px; fill: currentColor }
@@ -51,6 +53,10 @@ public final class HtmlReport {
                 renderCharts(report, List.of(createLatencyChart(report))),
                 EventChart.renderFigure(getDurationSeconds(report), report.events()),
                 renderCharts(report, createTrafficCharts(report.timeline())),
+                "<h2>Where the time goes</h2>",
+                TimeTables.createTables(report.timeProfile(), Integer.MAX_VALUE).stream()
+                        .map(TextTable::renderHtml)
+                        .collect(joining()),
                 "<h2>Stages in the roots</h2>" + renderTable(stages),
                 "<h2>Resources, summed by role</h2>",
                 renderCharts(

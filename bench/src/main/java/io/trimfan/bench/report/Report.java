@@ -51,6 +51,7 @@ public record Report(
         @Nullable Double residentReplyFraction,
         @Nullable Double storeRowsPerCandidate,
         Map<String, Double> cpuMsPerRequest,
+        TimeProfile timeProfile,
         Map<String, Long> incompleteCauses,
         Map<String, Long> slowLeaves,
         Map<String, Long> failureStatuses,

@@ -42,6 +42,7 @@ public final class ReportBuilder {
     private final Measurements measurements;
     private final Tally tally;
     private final List<Outcome> outcomes;
+    private final long measuredResponseCount;
     private final List<String> violations = new ArrayList<>();
 
     private ReportBuilder(Observation observation, Tally tally) {
@@ -52,6 +53,10 @@ public final class ReportBuilder {
         outcomes = tally.outcomes().stream()
                 .filter(outcome -> outcome.scheduledAt() >= 0)
                 .toList();
+        measuredResponseCount = tally.outcomes().stream()
+                .filter(outcome ->
+                        outcome.kind().hasResponse() && trial.origin() + outcome.scheduledAt() >= measurements.start())
+                .count();
     }
 
     /** {@code trimming} is false if the roots were told to send everything, which waives the limit on bytes. */
@@ -120,6 +125,13 @@ public final class ReportBuilder {
                 RootFigures.computeResidentReplyFraction(rootCounters),
                 computeStoreRowsPerCandidate(rootCounters),
                 computeCpuMillis(),
+                TimeProfile.buildProfile(
+                        observation,
+                        tally.stages(),
+                        outcomes.stream()
+                                        .filter(outcome -> outcome.kind().hasResponse())
+                                        .count()
+                                / trial.workload().traffic().getDurationSeconds()),
                 Maps.toMap(
                         Lists.transform(List.of(Cause.values()), Cause::toString),
                         cause -> tally.causes().getOrDefault(cause, 0L)),
@@ -265,7 +277,11 @@ public final class ReportBuilder {
 
     private Map<String, Double> computeCpuMillis() {
         // SQLite has no process: its CPU time is the roots'.
-        Map<String, Double> millisByRole = new TreeMap<>(Map.of(NodeRole.FEATURE_STORE.toString(), 0.0));
+        double storeSeconds = observation.hosts().stream()
+                .mapToDouble(host -> host.processSecondsByRole().getOrDefault("store", 0.0))
+                .sum();
+        Map<String, Double> millisByRole = new TreeMap<>(Map.of(
+                NodeRole.FEATURE_STORE.toString(), Report.roundFigure(divideByResponseCount(storeSeconds * 1000))));
         measurements
                 .cpuSecondsByRole()
                 .forEach((role, seconds) ->
@@ -329,11 +345,7 @@ public final class ReportBuilder {
 
     /** Divides one of the monitor's totals by the responses in the period that it covers. */
     private double divideByResponseCount(double total) {
-        long responseCount = tally.outcomes().stream()
-                .filter(outcome ->
-                        outcome.kind().hasResponse() && trial.origin() + outcome.scheduledAt() >= measurements.start())
-                .count();
-        return responseCount == 0 ? 0 : total / responseCount;
+        return measuredResponseCount == 0 ? 0 : total / measuredResponseCount;
     }
 
     // Refusals and connection failures are quick, and would improve the percentiles.

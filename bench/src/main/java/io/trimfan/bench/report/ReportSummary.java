@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.FormatMethod;
+import io.trimfan.bench.host.Host;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** The few lines of a report that a terminal shows. The violations are left to the caller, as errors. */
 public final class ReportSummary {
     private static final int MAX_LISTED_LEAVES = 5;
+    private static final int MAX_LISTED_STRAGGLERS = 3;
 
     private ReportSummary() {}
 
     public static String formatReport(Report report) {
         StringBuilder text = new StringBuilder();
+        TimeTables.createTables(report.timeProfile(), MAX_LISTED_STRAGGLERS)
+                .forEach(table -> text.append(table.formatText()));
         describeFigures(report).forEach((label, value) -> text.append(formatText("%-13s %s%n", label, value)));
 
         return text.append(report.passed() ? "PASSED" : "FAILED").toString();
@@ -78,6 +82,12 @@ public final class ReportSummary {
                 formatText(
                         "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; worst second's p99 %.1f ms",
                         latency.p50(), latency.p99(), latency.p999(), latency.max(), report.worstSecondP99Ms()));
+        Report.Latency sendDelay = report.sendDelayMs();
+        lines.put(
+                "driver delay",
+                formatText(
+                        "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms, which the latency includes",
+                        sendDelay.p50(), sendDelay.p99(), sendDelay.p999(), sendDelay.max()));
         Report.ByteCounts bytes = report.bytes();
         lines.put(
                 "bytes/request",
@@ -114,6 +124,17 @@ public final class ReportSummary {
                 report.cpuMsPerRequest().entrySet().stream()
                         .map(cpu -> formatText("%s %.2f ms", cpu.getKey().replace('_', ' '), cpu.getValue()))
                         .collect(joining(", ")));
+        lines.put("CPU/frame", formatText("leaf %.0f us", report.timeProfile().leafMicrosPerFrame()));
+        if (!report.timeProfile().roles().isEmpty()) {
+            lines.put(
+                    "machine CPU",
+                    formatText(
+                            "%.1f ms per request, without the drivers",
+                            report.timeProfile().roles().stream()
+                                    .filter(role -> !role.name().equals(Host.DRIVER_ROLE))
+                                    .mapToDouble(MachineTime::machineCpuMs)
+                                    .sum()));
+        }
         lines.put(
                 "retries",
                 formatText(

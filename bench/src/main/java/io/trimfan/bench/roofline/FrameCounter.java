@@ -24,6 +24,8 @@ final class FrameCounter extends SimpleChannelInboundHandler<ByteBuf> {
         for (pendingByteCount += bytes.readableBytes(); pendingByteCount >= frameSize; pendingByteCount -= frameSize) {
             frameListener.run();
         }
+        // Replies to the frames of one read share a system call.
+        context.flush();
     }
 
     @Override

@@ -11,17 +11,19 @@ import io.trimfan.node.Role;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
-/** The first bytes of a connection, which fix its frame sizes, so that frames need no header. */
-record Handshake(int requestSize, int replySize) {
+/** The first bytes of a connection, which fix its frame sizes and the leaf's time per frame, so that frames need no header. */
+record Handshake(int requestSize, int replySize, int spinMicros) {
     private static final int TOKEN_DIGEST_SIZE = 32;
     private static final int MAX_REPLY_SIZE = 1 << 24;
-    static final int SIZE = TOKEN_DIGEST_SIZE + 2 * Integer.BYTES;
+    static final int MAX_SPIN_MICROS = 100_000;
+    static final int SIZE = TOKEN_DIGEST_SIZE + 3 * Integer.BYTES;
 
     ByteBuf encode(Credentials credentials) {
         return Unpooled.buffer(SIZE)
                 .writeBytes(digestToken(credentials))
                 .writeIntLE(requestSize)
-                .writeIntLE(replySize);
+                .writeIntLE(replySize)
+                .writeIntLE(spinMicros);
     }
 
     /** Returns null if the peer has another token or an invalid size. */
@@ -30,8 +32,13 @@ record Handshake(int requestSize, int replySize) {
                 ByteBufUtil.getBytes(input.readSlice(TOKEN_DIGEST_SIZE)), digestToken(credentials));
         int requestSize = input.readIntLE();
         int replySize = input.readIntLE();
-        return authorized && requestSize > 0 && replySize > 0 && replySize <= MAX_REPLY_SIZE
-                ? new Handshake(requestSize, replySize)
+        int spinMicros = input.readIntLE();
+        return authorized
+                        && spinMicros <= MAX_SPIN_MICROS
+                        && requestSize > 0
+                        && replySize > 0
+                        && replySize <= MAX_REPLY_SIZE
+                ? new Handshake(requestSize, replySize, spinMicros)
                 : null;
     }
 

@@ -22,7 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntConsumer;
 
-/** Reads each frame, and replies with as many bytes as its scores would have. */
+/** Reads each frame, spins for as long as the root asked, and replies with as many bytes as its scores would have. */
 public final class RooflineLeaf {
     private RooflineLeaf() {}
 
@@ -32,13 +32,15 @@ public final class RooflineLeaf {
         serveForever(
                 HostAndPort.fromParts(host, 0),
                 Credentials.NONE,
+                1,
                 port -> ChildProcess.sendReply(HostAndPort.fromParts(host, port).toString()));
     }
 
-    public static void serveForever(HostAndPort address, Credentials credentials, IntConsumer portListener) {
+    public static void serveForever(
+            HostAndPort address, Credentials credentials, int threadCount, IntConsumer portListener) {
         credentials.checkBindAddress(address.getHost());
         ChannelFuture bound = new ServerBootstrap()
-                .group(new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()))
+                .group(new MultiThreadIoEventLoopGroup(threadCount, EpollIoHandler.newFactory()))
                 .channel(EpollServerSocketChannel.class)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, FrameCounter.READ_BUFFERS)
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
@@ -74,7 +76,11 @@ public final class RooflineLeaf {
             }
             ByteBuf reply = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(handshake.replySize()));
             context.pipeline().replace(this, "frames", new FrameCounter(handshake.requestSize(), () -> {
-                var _ = context.channel().writeAndFlush(reply.retainedDuplicate());
+                long endNanos = System.nanoTime() + handshake.spinMicros() * 1000L;
+                while (System.nanoTime() - endNanos < 0) {
+                    Thread.onSpinWait();
+                }
+                var _ = context.channel().write(reply.retainedDuplicate());
             }));
         }
     }

@@ -7,6 +7,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -24,24 +25,26 @@ import java.util.random.RandomGenerator;
 final class RooflineWorker implements RequestSender {
     private record Connection(Channel channel, ByteBuf payload, Queue<Runnable> unanswered) {}
 
-    private final EventLoop eventLoop;
     private final List<List<Connection>> replicasByPartition = new ArrayList<>();
     private final RandomGenerator random = new SplittableRandom();
 
     RooflineWorker(
             EventLoop eventLoop, RooflineRoot.Job job, Map<Integer, ByteBuf> payloadBySize, Credentials credentials) {
-        this.eventLoop = eventLoop;
         for (RooflineRoot.Partition partition : job.partitions()) {
-            Handshake handshake = new Handshake(partition.requestSize(), job.replySize());
+            Handshake handshake = new Handshake(partition.requestSize(), job.replySize(), 0);
             ByteBuf payload = requireNonNull(payloadBySize.get(partition.requestSize()));
             List<Connection> replicas = new ArrayList<>();
             for (String address : partition.leafAddresses()) {
                 Queue<Runnable> unanswered = new ArrayDeque<>();
                 Channel channel = openChannel(
-                        HostAndPort.fromString(address),
-                        new CongestionControl(job.congestionControl()),
-                        new FrameCounter(
-                                job.replySize(), () -> unanswered.remove().run()));
+                                eventLoop,
+                                HostAndPort.fromString(address),
+                                new CongestionControl(job.congestionControl()),
+                                new FrameCounter(
+                                        job.replySize(),
+                                        () -> unanswered.remove().run()))
+                        .syncUninterruptibly()
+                        .channel();
                 channel.writeAndFlush(handshake.encode(credentials)).syncUninterruptibly();
                 replicas.add(new Connection(channel, payload, unanswered));
             }
@@ -49,7 +52,8 @@ final class RooflineWorker implements RequestSender {
         }
     }
 
-    private Channel openChannel(HostAndPort address, CongestionControl congestionControl, FrameCounter handler) {
+    static ChannelFuture openChannel(
+            EventLoop eventLoop, HostAndPort address, CongestionControl congestionControl, FrameCounter handler) {
         return new Bootstrap()
                 .group(eventLoop)
                 .channel(EpollSocketChannel.class)
@@ -57,9 +61,7 @@ final class RooflineWorker implements RequestSender {
                 .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .option(congestionControl.getOption(), congestionControl.encodeName())
                 .handler(handler)
-                .connect(address.getHost(), address.getPort())
-                .syncUninterruptibly()
-                .channel();
+                .connect(address.getHost(), address.getPort());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.trimfan.bench.run;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.TrialClock;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,8 @@ final class ConvergenceWatcher {
     // Guarded by this.
     private final List<RolloutOutcome> outcomes = new ArrayList<>();
     private final Map<Integer, Integer> pendingIndexByModel = new HashMap<>();
+    private final SetMultimap<Integer, String> switchingLeavesByIndex = HashMultimap.create();
+    private final Map<String, Double> maxSecondsByLeaf = new TreeMap<>();
 
     ConvergenceWatcher(Workload workload, Supplier<List<RegisteredLeaf>> leafSource) {
         this.workload = workload;
@@ -63,6 +68,11 @@ final class ConvergenceWatcher {
         return List.copyOf(outcomes);
     }
 
+    /** Returns the longest time from a command to its convergence, for each leaf that was seen switching. */
+    synchronized Map<String, Double> getSecondsByLeaf() {
+        return Map.copyOf(maxSecondsByLeaf);
+    }
+
     private synchronized Map<Integer, Integer> copyPendingIndexes() {
         return Map.copyOf(pendingIndexByModel);
     }
@@ -74,6 +84,15 @@ final class ConvergenceWatcher {
                 .filter(leaf ->
                         leaf.isOnline() && partitions.contains(leaf.endpoint().partition()))
                 .toList();
+        for (RegisteredLeaf leaf : onlineLeaves) {
+            if (!leaf.hasConverged(outcome.step().deployment())) {
+                switchingLeavesByIndex.put(index, leaf.getLeafId());
+            } else if (switchingLeavesByIndex.remove(index, leaf.getLeafId())) {
+                double seconds =
+                        BenchClock.getSeconds() - outcome.step().lastAttempt().start();
+                maxSecondsByLeaf.merge(leaf.getLeafId(), seconds, Math::max);
+            }
+        }
         if (!onlineLeaves.isEmpty()
                 && onlineLeaves.stream()
                         .allMatch(leaf -> leaf.hasConverged(outcome.step().deployment()))

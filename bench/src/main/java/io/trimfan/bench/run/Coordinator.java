@@ -15,6 +15,8 @@ import io.trimfan.bench.history.History;
 import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.history.TrialClock;
+import io.trimfan.bench.host.Host;
+import io.trimfan.bench.host.HostSampler;
 import io.trimfan.bench.monitor.ClusterMonitor;
 import io.trimfan.bench.monitor.LocalProcess;
 import io.trimfan.bench.monitor.Measurements;
@@ -42,6 +44,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,9 @@ public final class Coordinator implements AutoCloseable {
     private final RolloutRunner rollouts;
     private int trialCount;
     private @Nullable Startup startup;
+    private List<Host> hosts = List.of();
+    private boolean hasExternalFaults;
+    private Consumer<History> historyListener = _ -> {};
 
     /**
      * Connects to the cluster.
@@ -105,6 +111,21 @@ public final class Coordinator implements AutoCloseable {
         this.startup = startup;
     }
 
+    /** {@code listener} gets {@link History#EMPTY} before a trial's first change, and the history after its last. */
+    void setHistoryListener(Consumer<History> listener) {
+        historyListener = listener;
+    }
+
+    /** Adds the use of these machines to the reports. */
+    public void setHosts(List<Host> hosts) {
+        this.hosts = hosts;
+    }
+
+    /** Has the checks treat all traffic after the warm-up as one fault. */
+    public void expectExternalFaults() {
+        hasExternalFaults = true;
+    }
+
     public History getHistory() {
         return new History(featureWriter.awaitWrites(), rollouts.getVersions(), rollouts.getSteps(), trialCount);
     }
@@ -129,6 +150,7 @@ public final class Coordinator implements AutoCloseable {
         if (injector == null && workload.events().stream().anyMatch(Event.Fault.class::isInstance)) {
             throw invalidArgument("workload '%s' has fault events, which only 'bench run' can inject", workload.name());
         }
+        historyListener.accept(History.EMPTY);
         rollouts.restoreInitialVersions();
         RequestGenerator generator = new RequestGenerator(workload, plan.trialIndex());
         ClusterMonitor monitor = createMonitor(driverPid);
@@ -144,6 +166,8 @@ public final class Coordinator implements AutoCloseable {
                 fault -> requireNonNull(injector).injectFault(fault),
                 writes -> featureWriter.runEvent(writes, generator, clock));
         var sampling = monitor.startSampling(clock);
+        HostSampler hostSampler = new HostSampler(hosts);
+        var hostUsage = hostSampler.measureUsage(clock).whenComplete((_, _) -> hostSampler.close());
         var updates =
                 CompletableFuture.runAsync(() -> featureWriter.runUpdates(plan, generator, clock), THREAD_PER_TASK);
         var creations = CompletableFuture.runAsync(
@@ -163,21 +187,26 @@ public final class Coordinator implements AutoCloseable {
         polling.join();
 
         List<String> errors = new ArrayList<>(events.join());
-        List<Interval> faults = List.of();
+        List<Interval> faults =
+                hasExternalFaults ? List.of(new Interval("external faults", origin, origin + seconds)) : List.of();
         List<Interval> outages = List.of();
         if (injector != null) {
             errors.addAll(injector.getRecoveryErrors());
             faults = toIntervals(injector.getFaults());
             outages = toIntervals(injector.getOutages());
         }
+        History history = getHistory();
+        historyListener.accept(history);
         Workload actual = workload.withSchedule(workload.traffic().truncate(seconds), workload.events());
         return new Observation(
-                new Trial(actual, origin, getHistory(), faults, outages),
+                new Trial(actual, origin, history, faults, outages),
                 describeStore(),
                 cluster.roots().size(),
                 startup,
                 measurements,
                 watcher.getOutcomes(),
+                watcher.getSecondsByLeaf(),
+                hostUsage.join(),
                 errors);
     }
 

@@ -27,7 +27,7 @@ public record DriverResult(
         int driverCount,
         Tally tally,
         @Nullable Observation observation) {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     public DriverResult {
         if (formatVersion != FORMAT_VERSION) {
@@ -36,16 +36,7 @@ public record DriverResult(
     }
 
     static DriverResult of(DrivePlan plan, Trial trial, Tally tally, @Nullable Observation observation) {
-        Observation compact = observation == null
-                ? null
-                : new Observation(
-                        trial.withoutWrites(),
-                        observation.featureStore(),
-                        observation.rootCount(),
-                        observation.startup(),
-                        observation.measurements(),
-                        observation.rollouts(),
-                        observation.errors());
+        Observation compact = observation == null ? null : observation.withoutWrites();
         return new DriverResult(FORMAT_VERSION, trial.origin(), plan.driverIndex(), plan.driverCount(), tally, compact);
     }
 

@@ -7,6 +7,7 @@ import io.trimfan.bench.workload.Workload;
 import io.trimfan.core.Json;
 import io.trimfan.launcher.ClusterFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -32,8 +33,7 @@ public final class PreparedCluster implements AutoCloseable {
         coordinator = new Coordinator(workload, cluster, history, null);
     }
 
-    public static void prepareCluster(ClusterFile cluster, Workload workload, Path stateFile, boolean waitsForLeaves)
-            throws IOException {
+    public static void prepareCluster(ClusterFile cluster, Workload workload, Path stateFile, boolean waitsForLeaves) {
         try (PreparedCluster prepared = new PreparedCluster(cluster, workload, stateFile, History.EMPTY)) {
             prepared.coordinator.prepareCluster(waitsForLeaves);
         }
@@ -52,8 +52,9 @@ public final class PreparedCluster implements AutoCloseable {
                     "%s belongs to a run that did not end normally; run 'bench prepare' again", stateFile);
         }
         PreparedCluster prepared = new PreparedCluster(cluster, workload, stateFile, state.history());
-        // If this process is killed, the old history would lack its writes, and right answers would look wrong.
-        prepared.writeState(History.EMPTY);
+        // If this process is killed during a trial, the old history would lack its writes, and right answers would look
+        // wrong.
+        prepared.coordinator.setHistoryListener(prepared::writeState);
         return prepared;
     }
 
@@ -63,13 +64,17 @@ public final class PreparedCluster implements AutoCloseable {
 
     /** Saves the history. */
     @Override
-    public void close() throws IOException {
+    public void close() {
         try (coordinator) {
             writeState(coordinator.getHistory());
         }
     }
 
-    private void writeState(History history) throws IOException {
-        Files.write(stateFile, Json.toBytes(new State(FORMAT_VERSION, workload, history)));
+    private void writeState(History history) {
+        try {
+            Files.write(stateFile, Json.toBytes(new State(FORMAT_VERSION, workload, history)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

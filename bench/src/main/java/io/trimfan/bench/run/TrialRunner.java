@@ -1,10 +1,14 @@
 package io.trimfan.bench.run;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.bench.check.CheckQueue;
+import io.trimfan.bench.check.CheckSharing;
 import io.trimfan.bench.check.Checker;
 import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.driver.DrivePlan;
 import io.trimfan.bench.driver.DriverProcess;
+import io.trimfan.bench.group.DriverGroup;
+import io.trimfan.bench.group.DriverGroupClient;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.report.Observation;
 import io.trimfan.bench.report.Report;
@@ -12,6 +16,8 @@ import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.client.ClientCounts;
 import io.trimfan.launcher.ClusterFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +29,24 @@ public final class TrialRunner implements AutoCloseable {
     private final DriverProcess driver;
     private final TemporaryDirectory directory = new TemporaryDirectory();
     private final Path logFile = directory.getPath().resolve("exchanges.log");
+    private final @Nullable CheckSharing checkSharing;
     private final Consumer<String> progressListener;
     private ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0);
 
-    /** Starts the driver, and returns once it has warmed up. */
+    /** Starts a driver that shares its machine with other processes, and returns once it has warmed up. */
     public TrialRunner(Workload workload, Consumer<String> progressListener) {
+        this(workload, DriverProcess.getDefaultThreadCount(), null, progressListener);
+    }
+
+    /** {@code checkSharing} serves one trial. */
+    public TrialRunner(
+            Workload workload,
+            int threadCount,
+            @Nullable CheckSharing checkSharing,
+            Consumer<String> progressListener) {
+        this.checkSharing = checkSharing;
         this.progressListener = progressListener;
-        driver = new DriverProcess(workload);
+        driver = new DriverProcess(workload, threadCount);
     }
 
     /** Runs a trial as the only driver. */
@@ -82,7 +99,15 @@ public final class TrialRunner implements AutoCloseable {
 
     private Tally checkLog(Trial trial) {
         progressListener.accept("Checking every response");
-        Tally tally = new Checker(trial).checkLog(logFile);
+        Tally tally;
+        try (CheckQueue queue = new CheckQueue(logFile)) {
+            if (checkSharing != null) {
+                checkSharing.shareQueue(trial, queue);
+            }
+            tally = new Checker(trial).checkQueue(queue);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         tally.clientCounters()
                 .putAll(Map.of(
                         "hedges",

@@ -144,9 +144,10 @@ public record Workload(
         return parse(Json.toBytes(document));
     }
 
-    /** Whether {@code other} differs at most in its labels, traffic and events. */
+    /** Whether {@code other} differs at most in its labels, traffic and events, and in what only sizes a local cluster. */
     public boolean equalsExceptSchedule(Workload other) {
-        List<String> ignoredKeys = List.of("name", "description", "traffic", "events");
+        List<String> ignoredKeys = List.of(
+                "name", "description", "traffic", "events", "replica_count", "root_count", "root_cache_megabytes");
         ObjectNode document = Json.MAPPER.valueToTree(this);
         ObjectNode otherDocument = Json.MAPPER.valueToTree(other);
         return document.remove(ignoredKeys).equals(otherDocument.remove(ignoredKeys));

@@ -39,7 +39,8 @@ class AttributionTest {
         if (unscoredReason != null) {
             response.addResultsBuilder().addUnscoredBuilder().setReason(unscoredReason);
         }
-        StageTimes stages = new StageTimes(Map.of(Cause.QUEUE, 60f, Cause.LEAF, 40f, Cause.ROOT_TO_CLIENT, 70f), "");
+        StageTimes stages =
+                new StageTimes(Map.of(Cause.QUEUE, 60f, Cause.LEAF, 40f, Cause.ROOT_TO_CLIENT, 70f), "", "");
         Exchange exchange = new Exchange(0, 0, 0, 0, status, ResponseDigest.EMPTY, stages);
         assertThat(Attribution.findCause(kind, exchange, response.build())).isEqualTo(expected);
     }

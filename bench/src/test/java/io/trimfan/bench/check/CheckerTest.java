@@ -1,8 +1,10 @@
 package io.trimfan.bench.check;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.ImmutableLongArray;
 import io.grpc.Status;
 import io.trimfan.api.v1.MissingPartition;
@@ -10,6 +12,7 @@ import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.bench.TestWorkloads;
 import io.trimfan.bench.driver.Exchange;
+import io.trimfan.bench.driver.ExchangeLog;
 import io.trimfan.bench.driver.ResponseDigest;
 import io.trimfan.bench.driver.StageTimes;
 import io.trimfan.bench.generator.Dataset;
@@ -39,8 +42,11 @@ import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Model;
 import io.trimfan.model.ReferenceScorer;
 import io.trimfan.model.importer.ModelImporter;
+import io.trimfan.node.Credentials;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,11 +54,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Responses come from the product's importer and reference scorer, with which the checker shares no code. */
 class CheckerTest {
     private static final Workload WORKLOAD = TestWorkloads.EVERY_TYPE;
     private static final long REQUEST_NUMBER = 3;
+    private static final int LOGGED_COUNT = 2 * CheckQueue.BATCH_SIZE + 1;
     private static final double NEVER = Double.POSITIVE_INFINITY;
     // The first revisions of the writes. Each covers every entity, so a row's revision is that plus its ID.
     private static final long USERS = 1000;
@@ -112,6 +120,47 @@ class CheckerTest {
         response.getResultsBuilder(2)
                 .setScores(0, Math.nextUp(response.getResults(2).getScores(0)));
         assertViolations(response, Violation.WRONG_SCORE);
+    }
+
+    @Test
+    void remoteCheckerFindsAWrongScore(@TempDir Path directory) throws IOException {
+        try (CheckQueue queue = new CheckQueue(writeLogWithOneWrongScore(directory));
+                CheckSharing sharing = new CheckSharing(HostAndPort.fromParts("127.0.0.1", 0), Credentials.NONE)) {
+            sharing.shareQueue(checker.trial, queue);
+            assertThat(CheckSharing.checkRemoteLog(
+                            HostAndPort.fromParts("127.0.0.1", sharing.getPort()), Credentials.NONE))
+                    .isEqualTo(LOGGED_COUNT);
+            assertCountsEachRequestOnce(queue.getTotal());
+        }
+    }
+
+    @Test
+    void batchOfALostOrSlowCheckerCountsOnce(@TempDir Path directory) throws IOException {
+        try (CheckQueue queue = new CheckQueue(writeLogWithOneWrongScore(directory))) {
+            CheckQueue.Batch slowBatch = requireNonNull(queue.takeRemoteBatch());
+            assertThat(queue.takeRemoteBatch()).isNotNull();
+            assertCountsEachRequestOnce(checker.checkQueue(queue));
+            queue.completeBatch(slowBatch.index(), checker.checkExchanges(slowBatch.exchanges()));
+            assertCountsEachRequestOnce(queue.getTotal());
+        }
+    }
+
+    private static void assertCountsEachRequestOnce(Tally tally) {
+        assertThat(tally.outcomes()).hasSize(LOGGED_COUNT);
+        assertThat(tally.violations()).containsExactly(Map.entry(Violation.WRONG_SCORE, 1L));
+    }
+
+    private Path writeLogWithOneWrongScore(Path directory) throws IOException {
+        Path file = directory.resolve("exchanges.log");
+        ScoreResponse.Builder response = createResponse(LOADED, "1");
+        Exchange correct = createExchange(response);
+        response.getResultsBuilder(2)
+                .setScores(0, Math.nextUp(response.getResults(2).getScores(0)));
+        try (ExchangeLog log = new ExchangeLog(file)) {
+            log.addExchange(createExchange(response));
+            Collections.nCopies(LOGGED_COUNT - 1, correct).forEach(log::addExchange);
+        }
+        return file;
     }
 
     @Test
@@ -260,15 +309,19 @@ class CheckerTest {
     }
 
     private Tally checkResponse(ScoreResponse.Builder response) throws IOException {
+        return checker.checkExchange(createExchange(response));
+    }
+
+    private Exchange createExchange(ScoreResponse.Builder response) throws IOException {
         byte[] bytes = response.build().toByteArray();
-        return checker.checkExchange(new Exchange(
+        return new Exchange(
                 requestNumber,
                 time,
                 0,
                 0.01,
                 Status.Code.OK,
                 ResponseDigest.parse(bytes, bytes.length),
-                StageTimes.UNKNOWN));
+                StageTimes.UNKNOWN);
     }
 
     private GeneratedRequest getRequest() {

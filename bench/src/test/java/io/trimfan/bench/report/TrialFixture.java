@@ -7,6 +7,7 @@ import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.RolloutStep;
 import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.host.HostUsage;
 import io.trimfan.bench.monitor.Measurements;
 import io.trimfan.bench.monitor.Measurements.LeafInterval;
 import io.trimfan.bench.workload.Workload;
@@ -29,6 +30,8 @@ public final class TrialFixture {
     final Map<String, Double> counters = new HashMap<>();
     final Map<Integer, Double> sentBytesBySecond = new HashMap<>();
     final Map<Integer, Double> responseCountBySecond = new HashMap<>();
+    final Map<String, Measurements.LeafLoad> loadByLeaf = new HashMap<>();
+    final List<HostUsage> hosts = new ArrayList<>();
     private final Workload workload;
 
     public TrialFixture(Workload workload) {
@@ -65,8 +68,19 @@ public final class TrialFixture {
     public Report buildReport() {
         Trial trial = new Trial(workload, 0, new History(List.of(), List.of(), steps, 1), faults, outages);
         Measurements measurements = new Measurements(
-                0, counters, Map.of(), 0, leafIntervals, Set.of(), sentBytesBySecond, responseCountBySecond, List.of());
+                0,
+                counters,
+                Map.of(),
+                0,
+                leafIntervals,
+                Set.of(),
+                sentBytesBySecond,
+                responseCountBySecond,
+                List.of(),
+                loadByLeaf);
         return ReportBuilder.buildReport(
-                new Observation(trial, "SQLite", 1, null, measurements, rollouts, List.of()), tally, true);
+                new Observation(trial, "SQLite", 1, null, measurements, rollouts, Map.of(), hosts, List.of()),
+                tally,
+                true);
     }
 }

@@ -36,6 +36,7 @@ class ConvergenceWatcherTest {
 
         setLeaf("p0-2", "2");
         assertThat(pollConvergence()).containsExactly(true);
+        assertThat(watcher.getSecondsByLeaf()).containsOnlyKeys("p0-2");
     }
 
     @Test

@@ -12,6 +12,10 @@ import picocli.CommandLine.Command;
             PrepareCommand.class,
             DriveCommand.class,
             MergeCommand.class,
+            CheckCommand.class,
+            MonitorCommand.class,
+            WaitCommand.class,
+            FanOutCommand.class,
             RooflineCommand.class,
             RooflineLeafCommand.class
         })

@@ -2,10 +2,15 @@ package io.trimfan.cli.bench;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
+import io.trimfan.bench.check.CheckSharing;
 import io.trimfan.bench.driver.DrivePlan;
-import io.trimfan.bench.run.DriverGroup;
-import io.trimfan.bench.run.DriverGroupClient;
+import io.trimfan.bench.driver.DriverProcess;
+import io.trimfan.bench.group.DriverGroup;
+import io.trimfan.bench.group.DriverGroupClient;
+import io.trimfan.bench.host.Host;
+import io.trimfan.bench.run.Coordinator;
 import io.trimfan.bench.run.DriverResult;
 import io.trimfan.bench.run.PreparedCluster;
 import io.trimfan.bench.run.TrialRunner;
@@ -17,6 +22,7 @@ import io.trimfan.launcher.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,9 @@ import picocli.CommandLine.Parameters;
             "The first driver takes WORKLOAD and --state, and also runs the updates and rollouts. The others take --join."
         })
 final class DriveCommand implements Callable<Integer> {
+    /** Another driver may have fewer cores for its check than the first. */
+    private static final int MAX_SLOWDOWN = 8;
+
     @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = "The workload file.")
     private @Nullable Path workloadFile;
 
@@ -57,8 +66,31 @@ final class DriveCommand implements Callable<Integer> {
     @Option(
             names = "--result",
             paramLabel = "FILE",
-            description = "Write this driver's result, for 'bench merge'. Required with several drivers.")
+            description = "Write this driver's result, for 'bench merge'. Without it, the first driver reports on all.")
     private @Nullable Path resultFile;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "The threads that send and receive. Default: a quarter of the cores, up to 8.")
+    private int threadCount = DriverProcess.getDefaultThreadCount();
+
+    @Option(
+            names = "--share-check",
+            paramLabel = "HOST:PORT",
+            description = "Listen there for 'bench check' processes, which check some of this driver's responses.")
+    private @Nullable HostAndPort checkAddress;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "FILE",
+            description = "Report on these machines. Each line is the HOST:PORT of a 'bench monitor', and a role.")
+    private @Nullable Path hostsFile;
+
+    @Option(
+            names = "--external-faults",
+            description = "Something else injects faults, so check all traffic against the limits during a fault.")
+    private boolean hasExternalFaults;
 
     @Mixin
     private UntrimmedOption untrimmed;
@@ -80,43 +112,77 @@ final class DriveCommand implements Callable<Integer> {
         if (driverCount < 1 || (driverCount > 1) != (listenAddress != null)) {
             throw invalidArgument("--listen and --drivers above 1 require each other, got --drivers=%d", driverCount);
         }
-        if (resultFile == null && (driverCount > 1 || leaderAddress != null)) {
-            throw invalidArgument("a run with several drivers requires --result FILE");
+        if (threadCount < 1) {
+            throw invalidArgument("--threads=%d, expected at least 1", threadCount);
         }
         reports.checkFiles();
         ReportOptions.checkWritable(resultFile);
-        DriverResult result = runTrial(clusterOption.readClusterFile());
+        List<DriverResult> results = runTrial(clusterOption.readClusterFile());
+        DriverResult result = results.getFirst();
         if (resultFile != null) {
             Files.write(resultFile, Json.toBytes(result));
         }
-        if (result.driverCount() == 1) {
-            return reports.publishReport(DriverResult.mergeResults(List.of(result), untrimmed.isTrimming()), output);
+        if (result.driverCount() == 1 || (leaderAddress == null && resultFile == null)) {
+            return reports.publishReport(DriverResult.mergeResults(results, untrimmed.isTrimming()), output);
         }
-        reports.printProgress("Checked %,d requests. 'bench merge' reports on all drivers' results."
+        reports.printProgress("Checked %,d requests. The first driver or 'bench merge' reports on all drivers' results."
                 .formatted(result.tally().outcomes().size()));
         return reports.reportViolations(result.tally().describeViolations());
     }
 
-    private DriverResult runTrial(ClusterFile cluster) throws IOException {
-        if (leaderAddress != null && workloadFile == null && stateFile == null && listenAddress == null) {
-            try (DriverGroupClient leader = new DriverGroupClient(leaderAddress, cluster)) {
-                DrivePlan plan = leader.joinGroup();
-                try (TrialRunner runner = new TrialRunner(plan.workload(), reports::printProgress)) {
-                    return runner.followTrial(plan, cluster, leader);
-                }
+    /** Returns this driver's result, followed on the first driver by all others. */
+    private List<DriverResult> runTrial(ClusterFile cluster) throws IOException {
+        try (CheckSharing checkSharing =
+                checkAddress == null ? null : new CheckSharing(checkAddress, cluster.loadCredentials())) {
+            if (leaderAddress != null && workloadFile == null && stateFile == null && listenAddress == null) {
+                return List.of(followTrial(cluster, leaderAddress, checkSharing));
+            }
+            if (leaderAddress != null || workloadFile == null || stateFile == null) {
+                throw invalidArgument("expected either WORKLOAD and --state, or --join");
+            }
+            return leadTrial(cluster, schedule.readWorkload(workloadFile), stateFile, checkSharing);
+        }
+    }
+
+    private DriverResult followTrial(ClusterFile cluster, HostAndPort address, @Nullable CheckSharing checkSharing) {
+        try (DriverGroupClient leader = new DriverGroupClient(address, cluster.loadCredentials())) {
+            DrivePlan plan = leader.joinGroup(DrivePlan.class);
+            try (TrialRunner runner =
+                    new TrialRunner(plan.workload(), threadCount, checkSharing, reports::printProgress)) {
+                DriverResult result = runner.followTrial(plan, cluster, leader);
+                leader.sendResult(result);
+                return result;
             }
         }
-        if (leaderAddress != null || workloadFile == null || stateFile == null) {
-            throw invalidArgument("expected either WORKLOAD and --state, or --join");
-        }
-        Workload workload = schedule.readWorkload(workloadFile);
-        try (PreparedCluster prepared = PreparedCluster.open(cluster, workload, stateFile)) {
-            DrivePlan plan = prepared.getCoordinator().planTrial(workload, driverCount);
+    }
+
+    private List<DriverResult> leadTrial(
+            ClusterFile cluster, Workload workload, Path state, @Nullable CheckSharing checkSharing)
+            throws IOException {
+        List<Host> hosts = hostsFile == null ? List.of() : Host.readHosts(hostsFile);
+        try (PreparedCluster prepared = PreparedCluster.open(cluster, workload, state)) {
+            Coordinator coordinator = prepared.getCoordinator();
+            coordinator.setHosts(hosts);
+            if (hasExternalFaults) {
+                coordinator.expectExternalFaults();
+            }
+            DrivePlan plan = coordinator.planTrial(workload, driverCount);
             try (DriverGroup group = listenAddress == null
                             ? null
-                            : new DriverGroup(plan, listenAddress, cluster.loadCredentials());
-                    TrialRunner runner = new TrialRunner(workload, reports::printProgress)) {
-                return runner.leadTrial(plan, prepared.getCoordinator(), group);
+                            : new DriverGroup(
+                                    driverCount - 1,
+                                    index -> new DrivePlan(workload, plan.trialIndex(), index + 1, driverCount),
+                                    listenAddress,
+                                    cluster.loadCredentials());
+                    TrialRunner runner = new TrialRunner(workload, threadCount, checkSharing, reports::printProgress)) {
+                Stopwatch stopwatch = Stopwatch.createStarted();
+                List<DriverResult> results = new ArrayList<>(List.of(runner.leadTrial(plan, coordinator, group)));
+                if (group != null) {
+                    reports.printProgress("Waiting for the other drivers' results");
+                    results.addAll(group.collectResults(
+                            DriverResult.class, stopwatch.elapsed().multipliedBy(MAX_SLOWDOWN)));
+                }
+                return results;
             }
         }
     }

@@ -6,6 +6,7 @@ import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,11 +24,23 @@ final class ScheduleOptions {
             description = "Replace the workload's warm-up, for example 5s.")
     private @Nullable Duration warmup;
 
+    @Option(
+            names = "--schedule",
+            paramLabel = "FILE",
+            description = "Take the traffic and events from this workload file, and keep the data and models.")
+    private @Nullable Path scheduleFile;
+
+    @Option(names = "--no-events", description = "Leave out all rollouts, faults and other events.")
+    private boolean omitsEvents;
+
     Workload readWorkload(Path file) {
         if (!(Double.isFinite(timeScale) && timeScale > 0) || (rate != null && !(Double.isFinite(rate) && rate > 0))) {
             throw invalidArgument("--rate and --time-scale must be positive, got %s and %s", rate, timeScale);
         }
-        Workload workload = Workload.read(file).scaleTime(timeScale);
+        Workload workload = Workload.read(file);
+        Workload schedule = scheduleFile == null ? workload : Workload.read(scheduleFile);
+        workload = workload.withSchedule(schedule.traffic(), omitsEvents ? List.of() : schedule.events())
+                .scaleTime(timeScale);
         if (warmup != null) {
             Traffic traffic = workload.traffic();
             workload = workload.withSchedule(

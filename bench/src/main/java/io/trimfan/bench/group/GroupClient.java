@@ -1,14 +1,13 @@
-package io.trimfan.bench.run;
+package io.trimfan.bench.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
-import io.trimfan.bench.driver.DrivePlan;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.bench.history.BenchClock;
-import io.trimfan.bench.history.Trial;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
-import io.trimfan.launcher.ClusterFile;
+import io.trimfan.node.Credentials;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -17,26 +16,26 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletionException;
 
-/** Another driver's connection to the first driver's {@link DriverGroup}. */
-public final class DriverGroupClient implements AutoCloseable {
+/** A connection to a {@link GroupServer}. Thread-safe. */
+public final class GroupClient implements AutoCloseable {
     private static final double RETRY_SECONDS = 0.5;
 
-    private final HostAndPort leader;
+    private final HostAndPort address;
     private final String authorization;
-    private final HttpClient client;
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    public DriverGroupClient(HostAndPort leader, ClusterFile cluster) {
-        this.leader = leader;
-        authorization = DriverGroup.createAuthorization(cluster.loadCredentials());
-        client = cluster.createHttpClient();
+    public GroupClient(HostAndPort address, Credentials credentials) {
+        this.address = address;
+        authorization = GroupServer.createAuthorization(credentials);
     }
 
-    /** Returns this driver's share. Waits for the first driver to listen, so drivers may start in any order. */
-    public DrivePlan joinGroup() {
-        double deadline = BenchClock.getSeconds() + DriverGroup.JOIN_TIMEOUT.toSeconds();
+    /** Like {@link #fetchJson}, but waits for the server to listen, so that processes may start in any order. */
+    public <T> T fetchJsonWhenListening(String path, Class<T> type) {
+        double deadline = BenchClock.getSeconds() + GroupServer.JOIN_TIMEOUT.toSeconds();
         while (true) {
             try {
-                return fetchJson(DriverGroup.PLAN_PATH, DrivePlan.class);
+                return fetchJson(path, type);
             } catch (TrimfanException e) {
                 if (!(e.getCause() instanceof ConnectException) || BenchClock.getSeconds() > deadline) {
                     throw e;
@@ -46,19 +45,16 @@ public final class DriverGroupClient implements AutoCloseable {
         }
     }
 
-    /** Returns the end of the warm-up on this machine's clock, once all drivers are ready. */
-    double awaitOrigin() {
-        return fetchJson(DriverGroup.START_PATH, Double.class) + BenchClock.getSeconds();
+    public <T> T fetchJson(String path, Class<T> type) {
+        return Json.parse(sendRequest(path, new byte[0]), type, "the response of " + address);
     }
 
-    Trial awaitTrial() {
-        return fetchJson(DriverGroup.TRIAL_PATH, Trial.class);
-    }
-
-    private <T> T fetchJson(String path, Class<T> type) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + leader + path))
+    /** Returns the response's body. Throws {@code UNAVAILABLE} if the server cannot be reached. */
+    @CanIgnoreReturnValue
+    public byte[] sendRequest(String path, byte[] body) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + path))
                 .header("Authorization", authorization)
-                .POST(HttpRequest.BodyPublishers.noBody())
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
         HttpResponse<byte[]> response;
         try {
@@ -68,18 +64,18 @@ public final class DriverGroupClient implements AutoCloseable {
             throw new TrimfanException(
                     TrimfanException.Code.UNAVAILABLE,
                     e.getCause(),
-                    "cannot reach the first driver at %s: %s",
-                    leader,
+                    "cannot reach the driver at %s: %s",
+                    address,
                     e.getCause());
         }
         if (response.statusCode() != HttpURLConnection.HTTP_OK) {
             throw new TrimfanException(
                     TrimfanException.Code.FAILED_PRECONDITION,
                     "%s refused this driver: %s",
-                    leader,
+                    address,
                     new String(response.body(), UTF_8));
         }
-        return Json.parse(response.body(), type, "the response of " + leader);
+        return response.body();
     }
 
     @Override
