@@ -55,9 +55,7 @@ public final class LeafMetrics {
 
     void recordFrame(Message message, int frameLength) {
         // These recur at a bounded rate, whatever the traffic.
-        boolean isHeartbeat = message instanceof Ping
-                || message instanceof Message.CatalogRequest
-                || message instanceof Message.Demand;
+        boolean isHeartbeat = message instanceof Ping || message instanceof Message.CatalogRequest;
         (isHeartbeat ? heartbeatBytes : receivedBytes).increment(frameLength);
     }
 

@@ -103,12 +103,6 @@ public final class LeafSession implements LinkListener {
         }
         switch (message) {
             case ScoreRequest request -> handleRequest(request, frameLength, state);
-            case Message.Demand demand -> {
-                LoadedModel model = state.activeModel();
-                if (model != null) {
-                    rows.getBudget().recordDemand(model.getSignature(), demand.rowCount());
-                }
-            }
             case Message.ObsoleteRequest request -> getLink().send(new Message.ObsoleteAnswer(request.requestId()));
             case Ping ping -> {
                 queueDelay.recordFrame(ping.sentNanos(), getNanoTime());
@@ -310,9 +304,11 @@ public final class LeafSession implements LinkListener {
                 request.payload().asSegment(),
                 request.rowCount(),
                 batch -> scoreBatch(model, batch));
-        return scored == null
-                ? rejectRequest(request, RejectionReason.ROWS_UNAVAILABLE)
-                : createReply(request, model, scored.scores(), scored.requiredBytes(), startNanos);
+        if (scored == null) {
+            models.reportMissingRows();
+            return rejectRequest(request, RejectionReason.ROWS_UNAVAILABLE);
+        }
+        return createReply(request, model, scored.scores(), scored.requiredBytes(), startNanos);
     }
 
     private float[] scoreBatch(LoadedModel model, TiledBatch batch) {

@@ -172,6 +172,11 @@ public final class ModelManager {
         listeners.forEach(Runnable::run);
     }
 
+    /** See {@link TableLoader#reportMissingRows}. */
+    void reportMissingRows() {
+        tableLoader.reportMissingRows();
+    }
+
     /** Tells the table loader of a change of the versions, and reads its state. */
     private void retainTables() {
         List<Signature> signatures = Streams.concat(

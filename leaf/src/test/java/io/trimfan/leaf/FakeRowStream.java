@@ -7,8 +7,11 @@ import io.trimfan.resident.warmup.SampleRow;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.RowStream;
+import io.trimfan.transport.StreamPosition;
+import io.trimfan.transport.TablePosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** A publisher that sends rows only when a test says so. */
 final class FakeRowStream implements RowStream {
@@ -76,6 +79,16 @@ final class FakeRowStream implements RowStream {
         }
 
         @Override
-        public void setPaused(boolean paused) {}
+        public void setByteAllowance(long byteCount) {}
+
+        @Override
+        public boolean isAllowanceSpent() {
+            return false;
+        }
+
+        @Override
+        public TablePosition getPosition() {
+            return new TablePosition(new StreamPosition(Map.of(1L, 1)), 0, 1);
+        }
     }
 }

@@ -86,6 +86,9 @@ class ResidentVersionsTest {
         assertServing("abcdef", true);
         assertThat(models.getState().loadedVersions()).containsExactly("abcdef");
         sendBatch();
+        advanceMillis(1_000);
+        assertServing("abcdef", true);
+        advanceMillis(250);
         assertServing("bcdefxy", true);
 
         deploy(deployment.rollBack(null, CHANGE));
@@ -99,6 +102,7 @@ class ResidentVersionsTest {
     void canaryByUserIsOfferedOnlyOnceItsRowsHaveLoaded() {
         startLoadedLeaf();
         deploy(deployment.startCanary(Canary.selectUsers("abcdefx", 50, Canary.Mode.USERS), CHANGE));
+        advanceMillis(2_000);
         assertThat(models.getState().findUserCanary()).isNull();
         sendBatch();
         assertThat(models.getState().findUserCanary()).isNotNull();

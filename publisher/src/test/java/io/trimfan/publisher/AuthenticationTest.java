@@ -49,7 +49,10 @@ final class AuthenticationTest {
             SubscriberState state = new SubscriberState();
             state.adoptHistory(cluster.getActivePublisher().engine().getStatus().history());
             WireWriter frame = new WireWriter();
-            state.createRequest(SubscriptionRequest.Content.REPLICA, SubscriptionRequest.NO_FEATURES, false)
+            state.createRequest(
+                            SubscriptionRequest.Content.REPLICA,
+                            SubscriptionRequest.NO_FEATURES,
+                            RowStream.UNLIMITED_BYTES)
                     .writeTo(frame);
             frame.sendFrame(link, FrameKind.SUBSCRIBE);
         };

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import io.trimfan.publisher.SimulatedNetwork.Node;
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.stream.IndexListener;
+import io.trimfan.transport.StreamPosition;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class CheckedIndex implements IndexListener {
     }
 
     @Override
-    public void onEntries(IndexBlock block) {
+    public void onEntries(IndexBlock block, int lastBatch) {
         for (int index = 0; index < block.ordinals().length; index++) {
             entryCount++;
             int ordinal = block.ordinals()[index];
@@ -75,7 +76,7 @@ final class CheckedIndex implements IndexListener {
     }
 
     @Override
-    public void onBatchEnd(long[] nanos) {
+    public void onBatchEnd(long[] nanos, StreamPosition position) {
         batchCount++;
         maxProofAgeNanos = Math.max(maxProofAgeNanos, getProofAgeNanos());
         assertThat(nanos).hasSize(SimulatedStore.SHARD_COUNT);

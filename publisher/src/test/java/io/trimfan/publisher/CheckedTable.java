@@ -28,8 +28,6 @@ final class CheckedTable implements RowListener {
     long copyCount;
     long batchCount;
     long byteCount;
-    long backlogBytes = -1;
-    long skippedBytes;
 
     private final SimulatedStore store;
     private Signature features;
@@ -93,12 +91,6 @@ final class CheckedTable implements RowListener {
     @Override
     public void onBytes(int count) {
         byteCount += count;
-    }
-
-    @Override
-    public void onBacklog(long count, long changeCount) {
-        skippedBytes += changeCount;
-        backlogBytes = count;
     }
 
     private void putEntry(int ordinal, Entry entry) {

@@ -10,6 +10,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.trimfan.publisher.SimulatedCluster.Publisher;
 import io.trimfan.publisher.SimulatedNetwork.Node;
 import io.trimfan.publisher.table.TableLimits;
+import io.trimfan.stream.RowStream;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -77,7 +78,9 @@ final class RandomFaultTest {
             case 8 -> restoreBackup();
             case 9 -> applyTemporarily(isOn -> cluster.store.isShardDown[shard] = isOn);
             case 10 -> applyTemporarily(isOn -> cluster.store.maxFetchNanos = MILLISECONDS.toNanos(isOn ? 1500 : 20));
-            case 11 -> applyTemporarily(table.subscription::setPaused);
+            case 11 ->
+                applyTemporarily(isOn ->
+                        table.subscription.setByteAllowance(isOn ? random.nextInt(2000) : RowStream.UNLIMITED_BYTES));
             case 12 -> applyTemporarily(isOn -> node.maxLatencyNanos = MILLISECONDS.toNanos(isOn ? 600 : 2));
             default -> applyTemporarily(isOn -> node.byteNanos = isOn ? 100_000 : 0);
         }

@@ -11,10 +11,10 @@ import static io.trimfan.publisher.SimulatedStore.TAGS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.publisher.table.TableLimits;
+import io.trimfan.stream.RowStream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -81,22 +81,25 @@ final class StreamTest {
     }
 
     @Test
-    void pausedTableReportsItsBacklogAndThenGetsEachOrdinalOnce() {
+    void tableGetsOnlyItsAllowanceAndThenEachOrdinalOnce() {
         cluster.limits = new TableLimits(1 << 30, 0);
         loadSubscribers();
-        table.subscription.setPaused(true);
+        table.subscription.setByteAllowance(0);
         long byteCount = table.byteCount;
         for (int round = 0; round < 10; round++) {
             LongStream.range(0, 100).forEach(id -> store.writeGroups(id, NEVER, CONTENT));
             network.runForMillis(4_000);
         }
         assertThat(table.byteCount).isEqualTo(byteCount);
-        table.subscription.setPaused(false);
+        table.subscription.setByteAllowance(1000);
+        network.runForMillis(1_000);
+        table.node.resetConnections();
+        network.runForMillis(1_000);
+        assertThat(table.byteCount - byteCount).isBetween(1000L, 1200L);
+        assertThat(table.subscription.isAllowanceSpent()).isTrue();
+        table.subscription.setByteAllowance(RowStream.UNLIMITED_BYTES);
         cluster.checkConvergence(1_000);
         assertThat(table.rowCount - ENTITY_COUNT).isBetween(100L, 300L);
-        assertThat(table.backlogBytes).isCloseTo(table.byteCount - byteCount, withinPercentage(25));
-        assertThat(table.skippedBytes)
-                .isCloseTo(1000 * table.backlogBytes / (table.rowCount - ENTITY_COUNT), withinPercentage(25));
     }
 
     @Test

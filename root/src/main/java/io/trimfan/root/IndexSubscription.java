@@ -6,6 +6,7 @@ import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.NodeOptions;
 import io.trimfan.resident.index.ResidentIndex;
+import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.IndexUpdater;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.StreamClient;
@@ -36,7 +37,12 @@ final class IndexSubscription implements AutoCloseable {
     private final CompletableFuture<RowStream.Subscription> subscription;
     private volatile boolean hasPublishers;
 
-    IndexSubscription(ResidentIndex index, StoreIdentity store, NodeOptions node, @Nullable SslContext sslContext) {
+    IndexSubscription(
+            ResidentIndex index,
+            IndexBatches batches,
+            StoreIdentity store,
+            NodeOptions node,
+            @Nullable SslContext sslContext) {
         this.index = index;
         stream = new StreamClient(
                 scheduler,
@@ -45,7 +51,7 @@ final class IndexSubscription implements AutoCloseable {
                 node.id(),
                 store::hasSameRows);
         subscription = CompletableFuture.supplyAsync(
-                () -> stream.subscribeIndex(new IndexUpdater(index, scheduler)), scheduler);
+                () -> stream.subscribeIndex(new IndexUpdater(index, batches, scheduler)), scheduler);
     }
 
     void setPublishers(String clusterId, List<String> addresses) {

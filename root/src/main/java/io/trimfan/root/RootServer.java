@@ -107,7 +107,8 @@ public final class RootServer implements AutoCloseable {
                 () -> registry.isConnected() && registry.getSession().isResponsive(),
                 meterRegistry);
         indexSubscription = settings.usesIndex()
-                ? new IndexSubscription(engine.getIndex(), store.getIdentity(), node, sslContext)
+                ? new IndexSubscription(
+                        engine.getIndex(), engine.getIndexBatches(), store.getIdentity(), node, sslContext)
                 : null;
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {

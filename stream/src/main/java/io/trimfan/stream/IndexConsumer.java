@@ -35,7 +35,8 @@ final class IndexConsumer implements StreamConsumer {
     public SubscriptionRequest startConnection(History history) {
         shapes.startConnection();
         state.adoptHistory(history);
-        return state.createRequest(SubscriptionRequest.Content.INDEX, SubscriptionRequest.NO_FEATURES, false);
+        return state.createRequest(
+                SubscriptionRequest.Content.INDEX, SubscriptionRequest.NO_FEATURES, RowStream.UNLIMITED_BYTES);
     }
 
     @Override
@@ -53,7 +54,7 @@ final class IndexConsumer implements StreamConsumer {
         loaded |= progress.caughtUp();
         if (progress.endsBatch() && loaded) {
             shardCount = progress.provenNanos().length;
-            listener.onBatchEnd(progress.provenNanos());
+            listener.onBatchEnd(progress.provenNanos(), state.getStreamPosition());
         }
     }
 
@@ -61,7 +62,7 @@ final class IndexConsumer implements StreamConsumer {
     public void revokeProofs(long nanos) {
         if (shardCount > 0) {
             listener.onBatchEnd(
-                    LongStream.generate(() -> nanos).limit(shardCount).toArray());
+                    LongStream.generate(() -> nanos).limit(shardCount).toArray(), state.getStreamPosition());
         }
     }
 
@@ -72,7 +73,7 @@ final class IndexConsumer implements StreamConsumer {
             listener.onOrdinalCount(ordinalCount);
         }
         if (!closed) {
-            listener.onEntries(entries.block());
+            listener.onEntries(entries.block(), entries.header().lastBatch());
         }
         for (int ordinal : entries.block().ordinals()) {
             state.recordEntry(ordinal, entries.header().lastBatch());

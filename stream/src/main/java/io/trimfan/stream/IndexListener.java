@@ -1,14 +1,15 @@
 package io.trimfan.stream;
 
 import io.trimfan.resident.IndexBlock;
+import io.trimfan.transport.StreamPosition;
 
 /** The receiver of a root's subscription. Only the subscriber's thread calls it. */
 public interface IndexListener {
     /** Precedes the first ordinal that is at least the previous {@code ordinalCount}. Later ordinals are below this one. */
     void onOrdinalCount(int ordinalCount);
 
-    /** Receives a part of the batch that the next {@link #onBatchEnd} ends. The first batch has every row. */
-    void onEntries(IndexBlock block);
+    /** Receives a part of the batch that the next {@link #onBatchEnd} ends. The first batch has every row. No entry is later than {@code lastBatch}. */
+    void onEntries(IndexBlock block, int lastBatch);
 
     /**
      * The entries so far are the current rows of one batch, which the publisher has also begun to send to the leaves. They may lack
@@ -18,5 +19,5 @@ public interface IndexListener {
      *     store's current one at that time or later, apart from expiry. It is never derived from a message's arrival. It may be
      *     earlier than the previous batch's: after a failover, a batch may bring back older rows.
      */
-    void onBatchEnd(long[] provenNanos);
+    void onBatchEnd(long[] provenNanos, StreamPosition position);
 }

@@ -1,5 +1,6 @@
 package io.trimfan.stream;
 
+import com.google.common.math.LongMath;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
@@ -14,14 +15,21 @@ import io.trimfan.stream.wire.RowCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
+import io.trimfan.transport.TablePosition;
 
 /** The subscription of one of a leaf's tables. */
 final class RowConsumer implements StreamConsumer {
+    private static final int ALLOWANCE_TOLERANCE_DIVISOR = 8;
+
     private final RowListener listener;
     private final SubscriberState state = new SubscriberState();
     private RowCodec.Decoder decoder;
     private int ordinalCount;
-    private boolean paused;
+
+    /** The bytes of the current connection's blocks. */
+    private long receivedBytes;
+
+    private long byteLimit = RowStream.UNLIMITED_BYTES;
     private boolean closed;
 
     RowConsumer(Signature features, RowListener listener) {
@@ -38,12 +46,26 @@ final class RowConsumer implements StreamConsumer {
         decoder = new RowCodec.Decoder(features);
     }
 
-    boolean isPaused() {
-        return paused;
+    TablePosition getPosition() {
+        return state.getTablePosition();
     }
 
-    void setPaused(boolean isPaused) {
-        paused = isPaused;
+    long getByteLimit() {
+        return byteLimit;
+    }
+
+    long getByteAllowance() {
+        return byteLimit == RowStream.UNLIMITED_BYTES ? byteLimit : Math.max(0, byteLimit - receivedBytes);
+    }
+
+    /** Returns whether the limit has changed. A slight increase is not worth a message. */
+    boolean setByteAllowance(long byteCount) {
+        long previous = getByteAllowance();
+        if (byteCount >= previous && byteCount - previous <= previous / ALLOWANCE_TOLERANCE_DIVISOR) {
+            return false;
+        }
+        byteLimit = LongMath.saturatedAdd(receivedBytes, byteCount);
+        return true;
     }
 
     /** Ends the calls of the listener, also from within one. */
@@ -54,7 +76,9 @@ final class RowConsumer implements StreamConsumer {
     @Override
     public SubscriptionRequest startConnection(History history) {
         state.adoptHistory(history);
-        return state.createRequest(SubscriptionRequest.Content.ROWS, decoder.getFeatures(), paused);
+        byteLimit = getByteAllowance();
+        receivedBytes = 0;
+        return state.createRequest(SubscriptionRequest.Content.ROWS, decoder.getFeatures(), byteLimit);
     }
 
     @Override
@@ -70,11 +94,6 @@ final class RowConsumer implements StreamConsumer {
                 RowCopies copies = decoder.readCopies(entries, reader);
                 deliverBlock(entries.getHeader(), frameLength, copies.ordinals(), () -> listener.onCopies(copies));
             }
-            case BACKLOG -> {
-                if (paused) {
-                    listener.onBacklog(reader.readVarint(), reader.readVarint());
-                }
-            }
             default -> throw new ProtocolException("unexpected stream frame %s for a table", kind);
         }
     }
@@ -88,6 +107,7 @@ final class RowConsumer implements StreamConsumer {
     }
 
     private void deliverBlock(BlockHeader header, int frameLength, int[] ordinals, Runnable delivery) {
+        receivedBytes += frameLength;
         listener.onBytes(frameLength);
         if (header.ordinalCount() > ordinalCount && !closed) {
             ordinalCount = header.ordinalCount();

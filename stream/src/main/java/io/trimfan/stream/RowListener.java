@@ -20,7 +20,4 @@ public interface RowListener {
 
     /** Counts a message of {@code byteCount} bytes on the wire, other than a heartbeat, before its content is passed on. */
     void onBytes(int byteCount);
-
-    /** While the subscription is paused, reports about four times per second how many bytes it would take to catch up, and how many a running stream would have brought since the previous report. A backlog stops growing when ordinals are reused. */
-    void onBacklog(long byteCount, long changeByteCount);
 }

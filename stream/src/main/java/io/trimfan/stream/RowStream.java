@@ -1,6 +1,7 @@
 package io.trimfan.stream;
 
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.transport.TablePosition;
 import java.util.List;
 
 /**
@@ -8,6 +9,9 @@ import java.util.List;
  * stream's scheduler may use it.
  */
 public interface RowStream {
+    /** A byte allowance that no stream reaches. */
+    long UNLIMITED_BYTES = Long.MAX_VALUE;
+
     /** One listener's stream. */
     interface Subscription {
         /** Whether a publisher has answered recently, even if it is still reading the store. */
@@ -23,10 +27,16 @@ public interface RowStream {
         void narrowFeatures(Signature features);
 
         /**
-         * A paused subscription gets no rows beyond those in flight. When it resumes, it gets each ordinal that has changed
-         * meanwhile once.
+         * Lets the subscription receive {@code byteCount} more bytes, and the row that reaches them. It starts without a limit. One that has
+         * waited gets each ordinal that has changed meanwhile once.
          */
-        void setPaused(boolean paused);
+        void setByteAllowance(long byteCount);
+
+        /** Whether it has received all of its allowance. */
+        boolean isAllowanceSpent();
+
+        /** Returns which rows the listener has got. A fork can void some, or all. */
+        TablePosition getPosition();
     }
 
     /** Names the cluster, and the {@code host:port} of publishers that it has. Earlier addresses may still be tried. */

@@ -9,6 +9,7 @@ import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.Subscriber;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
+import io.trimfan.transport.TablePosition;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -125,11 +126,20 @@ public final class StreamClient implements RowStream {
         }
 
         @Override
-        public void setPaused(boolean paused) {
-            if (paused != consumer.isPaused()) {
-                consumer.setPaused(paused);
-                subscriber.sendPause(paused);
+        public void setByteAllowance(long byteCount) {
+            if (consumer.setByteAllowance(byteCount)) {
+                subscriber.sendByteLimit(consumer.getByteLimit());
             }
+        }
+
+        @Override
+        public boolean isAllowanceSpent() {
+            return consumer.getByteAllowance() == 0;
+        }
+
+        @Override
+        public TablePosition getPosition() {
+            return consumer.getPosition();
         }
     }
 }

@@ -44,7 +44,7 @@ public sealed interface Message {
     /** The first protocol version with {@link DesiredState#digests}. */
     int DIGEST_PROTOCOL_VERSION = 7;
 
-    /** The first protocol version with {@link TableStatus}, which a resident payload and a {@link Demand} require. */
+    /** The first protocol version with {@link TableStatus}, which a resident payload requires. */
     int RESIDENT_PROTOCOL_VERSION = 8;
 
     /** The first protocol version in which a reply can have several outputs. */
@@ -141,18 +141,18 @@ public sealed interface Message {
     /**
      * The signatures for which the leaf accepts resident payloads. There are none until the first such message.
      *
-     * @param paused whether the leaf has stopped its stream, because that costs more bytes than its frames save
+     * @param positions what each table has, while they may lag behind a root's index. Otherwise none.
+     * @param paused whether the stream waits for frames to pay for it
      */
-    record TableStatus(Set<SignatureId> signatureIds, boolean paused) implements Message {
-        public static final TableStatus NONE = new TableStatus(Set.of(), false);
+    record TableStatus(Set<SignatureId> signatureIds, List<TablePosition> positions, boolean paused)
+            implements Message {
+        public static final TableStatus NONE = new TableStatus(Set.of(), List.of(), false);
 
         public TableStatus {
             signatureIds = Set.copyOf(signatureIds);
+            positions = List.copyOf(positions);
         }
     }
-
-    /** Tells a leaf with a paused stream how many resident rows it would have been asked for since the last such message. */
-    record Demand(long rowCount) implements Message {}
 
     /** The leaf accepts no new requests, because it is draining or has no model. */
     record Withdrawal() implements Message {}

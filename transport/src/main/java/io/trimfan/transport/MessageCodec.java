@@ -24,8 +24,10 @@ import io.trimfan.transport.Message.Withdrawal;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -55,7 +57,6 @@ public final class MessageCodec {
     private static final int PROGRESS = 20;
     private static final int STREAM_FRAME = 21;
     private static final int TABLE_STATUS = 22;
-    private static final int DEMAND = 23;
     private static final int OUTPUTS_REPLY = 24;
 
     // The kinds of a score request's payload. The others are obsolete.
@@ -140,13 +141,8 @@ public final class MessageCodec {
                 yield OBSOLETE_ANSWER;
             }
             case Message.TableStatus status -> {
-                fields.writeBoolean(status.paused());
-                status.signatureIds().forEach(id -> SignatureCodec.writeId(body, id));
+                writeTableStatus(status, fields, body);
                 yield TABLE_STATUS;
-            }
-            case Message.Demand demand -> {
-                fields.writeLongLE(demand.rowCount());
-                yield DEMAND;
             }
             case ScoreReply reply -> {
                 fields.writeLongLE(reply.requestId());
@@ -209,7 +205,6 @@ public final class MessageCodec {
                 case CACHE_QUERY -> new Message.ObsoleteRequest(fields.readLongLE());
                 case OBSOLETE_ANSWER -> new Message.ObsoleteAnswer(fields.readLongLE());
                 case TABLE_STATUS -> readTableStatus(fields, body);
-                case DEMAND -> new Message.Demand(fields.readLongLE());
                 case STREAM_FRAME -> new Message.StreamFrame(fields.readUnsignedByte(), frame.body());
                 case PING -> new Ping(fields.readLongLE());
                 default -> throw new ProtocolException("message type %d is unknown", frame.getType());
@@ -263,12 +258,35 @@ public final class MessageCodec {
                 requiredBytes);
     }
 
+    /** The body has the positions, and then the signature IDs. */
+    private static void writeTableStatus(Message.TableStatus status, ByteBuf fields, ByteBuf body) {
+        fields.writeBoolean(status.paused()).writeShortLE(status.positions().size());
+        for (TablePosition position : status.positions()) {
+            Map<Long, Integer> lastBatchByEpochId = position.pass().lastBatchByEpochId();
+            body.writeByte(lastBatchByEpochId.size());
+            lastBatchByEpochId.forEach(
+                    (epochId, batch) -> body.writeLongLE(epochId).writeIntLE(batch));
+            body.writeIntLE(position.nextOrdinal()).writeIntLE(position.baseBatch());
+        }
+        status.signatureIds().forEach(id -> SignatureCodec.writeId(body, id));
+    }
+
     private static Message readTableStatus(ByteBuf fields, ByteBuf body) {
+        boolean paused = fields.readBoolean();
+        List<TablePosition> positions = new ArrayList<>();
+        for (int count = fields.readUnsignedShortLE(); count > 0; count--) {
+            Map<Long, Integer> lastBatchByEpochId = new HashMap<>();
+            for (int epochCount = body.readUnsignedByte(); epochCount > 0; epochCount--) {
+                lastBatchByEpochId.put(body.readLongLE(), body.readIntLE());
+            }
+            positions.add(
+                    new TablePosition(new StreamPosition(lastBatchByEpochId), body.readIntLE(), body.readIntLE()));
+        }
         Set<SignatureId> ids = new HashSet<>();
         while (body.isReadable()) {
             ids.add(SignatureCodec.readId(body));
         }
-        return new Message.TableStatus(ids, fields.readBoolean());
+        return new Message.TableStatus(ids, positions, paused);
     }
 
     private static void writeAnnouncement(Announcement announcement, ByteBuf fields, ByteBuf body) {

@@ -156,9 +156,12 @@ class MessageCodecTest {
                 new Message.Progress(),
                 new Message.ObsoleteRequest(random.nextLong()),
                 new Message.ObsoleteAnswer(random.nextLong()),
-                new Message.TableStatus(Set.of(SIGNATURE.getId()), false),
-                new Message.TableStatus(Set.of(), true),
-                new Message.Demand(random.nextLong()),
+                new Message.TableStatus(Set.of(SIGNATURE.getId()), List.of(), false),
+                new Message.TableStatus(Set.of(), List.of(new TablePosition(StreamPosition.NONE, 0, 0)), true),
+                new Message.TableStatus(
+                        Set.of(SIGNATURE.getId()),
+                        List.of(new TablePosition(new StreamPosition(Map.of(-1L, 7, random.nextLong(), 9)), 1000, 8)),
+                        false),
                 new Message.StreamFrame(random.nextInt(256), payload),
                 new UnionDefinition(SIGNATURE),
                 new ScoreRequest(

@@ -22,8 +22,12 @@ public final class FixedTables implements TableLoader {
                 tablesBySignature,
                 signatures.stream().map(Signature::getId).collect(Collectors.toSet()),
                 Map.of(),
+                List.of(),
                 false);
     }
+
+    @Override
+    public void reportMissingRows() {}
 
     @Override
     public TableState getState() {

@@ -13,6 +13,7 @@ import io.trimfan.resident.table.RowTable;
 import io.trimfan.resident.table.TableMemory;
 import io.trimfan.stream.RowStream;
 import io.trimfan.transport.Scheduler;
+import io.trimfan.transport.TablePosition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,6 +37,21 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     /** A table that failed is loaded again after this time, or as soon as a version has been released. */
     private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(300);
 
+    /**
+     * Batches come every 250 ms, and a root applies each 400 ms after its arrival. So a leaf that reports its position after
+     * this long without one does so before any root names a row that it lacks.
+     */
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(400);
+
+    /** The position costs a message per batch and connection, so it is reported only this long after a stall or a rejection. */
+    private static final long REPORT_NANOS = SECONDS.toNanos(5);
+
+    /**
+     * A version that adds features replaces no other sooner. Their backfill may only just have ended, and until it has reached a root's
+     * index, every row would be inline.
+     */
+    private static final long MIN_LOAD_NANOS = MILLISECONDS.toNanos(1250);
+
     private static final Logger logger = LoggerFactory.getLogger(ResidentTables.class);
 
     /** The tables of one signature. */
@@ -43,6 +59,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         final Signature features;
         List<StreamedTable> tables = List.of();
         long connectedNanos;
+        long minSettleNanos;
 
         @Nullable
         String error;
@@ -69,6 +86,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private final List<StreamedTable> tables = new ArrayList<>();
     private boolean hasPublishers;
     private boolean paused;
+    private long reportEndNanos;
     private boolean ticking;
     private volatile Runnable listener = () -> {};
     private volatile TableState state = TableState.EMPTY;
@@ -80,6 +98,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         this.stream = stream;
         this.memory = memory;
         this.budget = budget;
+        reportEndNanos = scheduler.getNanoTime();
         loadedBytes = registry.counter("trimfan.leaf.loaded.bytes");
         streamedBytes = registry.counter("trimfan.leaf.streamed.bytes");
         receivedBytes = registry.counter("trimfan.leaf.received.bytes");
@@ -126,19 +145,34 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     }
 
     @Override
-    public void onBytes(int byteCount, boolean isLoad, boolean isCatchUp) {
+    public void onBytes(int byteCount, boolean isLoad) {
         if (isLoad) {
             loadedBytes.increment(byteCount);
         } else {
             streamedBytes.increment(byteCount);
             receivedBytes.increment(byteCount);
-            budget.recordStream(byteCount, isCatchUp);
+            budget.recordStream(byteCount);
         }
     }
 
     @Override
-    public void onSkippedChanges(long byteCount) {
-        budget.recordSkippedChanges(byteCount);
+    public void onBatchEnd(StreamedTable table, boolean isLoad) {
+        table.setBatchEndNanos(scheduler.getNanoTime());
+        if (isLoad) {
+            budget.startGracePeriod(scheduler.getNanoTime());
+        }
+        onChange();
+        scheduler.schedule(STALL_NANOS, this::updateTables);
+    }
+
+    @Override
+    public void reportMissingRows() {
+        if (state.positions().isEmpty()) {
+            scheduler.execute(() -> {
+                reportEndNanos = scheduler.getNanoTime() + REPORT_NANOS;
+                updateTables();
+            });
+        }
     }
 
     @Override
@@ -149,7 +183,9 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private Version planVersion(Version version, long nowNanos) {
         TablePlan<StreamedTable> plan = TablePlan.planTables(version.features, tables);
         version.tables = new ArrayList<>(plan.tables());
+        version.minSettleNanos = nowNanos;
         if (!plan.missingFeatures().getFeatures().isEmpty()) {
+            version.minSettleNanos += state.tablesBySignature().isEmpty() ? 0 : MIN_LOAD_NANOS;
             tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this));
             version.tables.addFirst(tables.getLast());
         }
@@ -160,10 +196,12 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private void runTick() {
         scheduler.schedule(TICK_NANOS, this::runTick);
-        long backlogBytes =
-                tables.stream().mapToLong(StreamedTable::getBacklogBytes).sum();
-        paused = !budget.updateBalance(backlogBytes, scheduler.getNanoTime());
-        tables.forEach(table -> table.setPaused(paused));
+        long allowanceBytes = budget.updateBalance(scheduler.getNanoTime());
+        paused = tables.stream().anyMatch(StreamedTable::isPaused);
+        for (StreamedTable table : tables) {
+            table.setByteAllowance(
+                    allowanceBytes == RowStream.UNLIMITED_BYTES ? allowanceBytes : allowanceBytes / tables.size());
+        }
         updateTables();
     }
 
@@ -215,6 +253,17 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         return readers.stream().anyMatch(version -> version.features.indexOf(featureName) >= 0);
     }
 
+    private List<TablePosition> listReportedPositions(long nowNanos) {
+        List<StreamedTable> loadedTables =
+                tables.stream().filter(StreamedTable::isLoaded).toList();
+        if (loadedTables.stream().anyMatch(table -> nowNanos - table.getBatchEndNanos() >= STALL_NANOS)) {
+            reportEndNanos = nowNanos + REPORT_NANOS;
+        }
+        return nowNanos - reportEndNanos >= 0
+                ? List.of()
+                : loadedTables.stream().map(StreamedTable::getPosition).toList();
+    }
+
     private void publishState(long nowNanos) {
         Map<SignatureId, List<RowTable>> tablesBySignature = new LinkedHashMap<>();
         Set<SignatureId> settledIds = new HashSet<>();
@@ -232,7 +281,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
             long timeoutNanos = hasPublishers ? CONNECT_TIMEOUT_NANOS : 0;
             boolean isLoading = version.tables.stream().allMatch(StreamedTable::isConnected)
                     || nowNanos - version.connectedNanos < timeoutNanos;
-            if (version.isLoaded() || version.error != null || !isLoading) {
+            if (version.isLoaded() ? nowNanos - version.minSettleNanos >= 0 : version.error != null || !isLoading) {
                 settledIds.add(id);
             }
         });
@@ -244,8 +293,8 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
                     tables.size(),
                     memory.getUsedBytes() >> 20);
         }
-        TableState newState = new TableState(
-                tablesBySignature, settledIds, errors, paused || tables.stream().anyMatch(StreamedTable::isBehind));
+        TableState newState =
+                new TableState(tablesBySignature, settledIds, errors, listReportedPositions(nowNanos), paused);
         if (!newState.equals(state)) {
             state = newState;
             listener.run();

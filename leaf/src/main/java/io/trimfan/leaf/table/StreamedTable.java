@@ -8,19 +8,20 @@ import io.trimfan.resident.table.RowTable;
 import io.trimfan.resident.table.TableMemory;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.RowStream;
+import io.trimfan.transport.TablePosition;
 import org.jspecify.annotations.Nullable;
 
 /** One table and the subscription that fills it. Only the stream's thread accesses it. */
 final class StreamedTable implements RowListener, TablePlan.Columns {
     /** The table's owner. */
     interface Listener {
-        /** {@code isLoad} is whether the bytes belong to the table's one load, and {@code isCatchUp} whether they follow a pause. */
-        void onBytes(int byteCount, boolean isLoad, boolean isCatchUp);
+        /** {@code isLoad} is whether the bytes belong to a load of the whole table. */
+        void onBytes(int byteCount, boolean isLoad);
 
-        /** A running stream would have brought {@code byteCount} bytes. */
-        void onSkippedChanges(long byteCount);
+        /** The table has caught up with a batch, which with {@code isLoad} ends a load. It is called from the subscription. */
+        void onBatchEnd(StreamedTable table, boolean isLoad);
 
-        /** The table has loaded, caught up or failed. It is called from the subscription. */
+        /** The table has failed. It is called from the subscription. */
         void onChange();
     }
 
@@ -29,8 +30,8 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
     private final RowStream.RowSubscription subscription;
     private Signature streamedFeatures;
     private boolean loaded;
-    private boolean behind;
-    private long backlogBytes;
+    private boolean loading = true;
+    private long batchEndNanos;
     private @Nullable TrimfanException failure;
 
     StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener) {
@@ -58,17 +59,30 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
         return loaded;
     }
 
-    /** Whether the stream has been paused, and the table has not caught up since. */
-    boolean isBehind() {
-        return behind;
+    /** Whether all its rows are arriving: at first, and again after every publisher has lost its ordinals. */
+    boolean isLoading() {
+        loading |= getPosition().baseBatch() == 0;
+        return loading;
+    }
+
+    boolean isPaused() {
+        return subscription.isAllowanceSpent();
+    }
+
+    TablePosition getPosition() {
+        return subscription.getPosition();
+    }
+
+    long getBatchEndNanos() {
+        return batchEndNanos;
+    }
+
+    void setBatchEndNanos(long nanos) {
+        batchEndNanos = nanos;
     }
 
     boolean isConnected() {
         return subscription.isConnected();
-    }
-
-    long getBacklogBytes() {
-        return backlogBytes;
     }
 
     /** Returns why the table takes no more rows, which is final. */
@@ -85,13 +99,9 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
         }
     }
 
-    /** A load is never paused, since it does not count against the byte bound. */
-    void setPaused(boolean paused) {
-        if (loaded) {
-            behind |= paused;
-            backlogBytes = paused ? backlogBytes : 0;
-            subscription.setPaused(paused);
-        }
+    /** A load has no limit, since it does not count against the byte bound. */
+    void setByteAllowance(long byteCount) {
+        subscription.setByteAllowance(isLoading() ? RowStream.UNLIMITED_BYTES : byteCount);
     }
 
     void close() {
@@ -116,22 +126,17 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
 
     @Override
     public void onBatchEnd() {
-        if (failure == null && (!loaded || behind)) {
+        if (failure == null) {
+            boolean isLoad = loading;
             loaded = true;
-            behind = false;
-            listener.onChange();
+            loading = false;
+            listener.onBatchEnd(this, isLoad);
         }
     }
 
     @Override
     public void onBytes(int byteCount) {
-        listener.onBytes(byteCount, !loaded, behind);
-    }
-
-    @Override
-    public void onBacklog(long byteCount, long changeByteCount) {
-        listener.onSkippedChanges(changeByteCount);
-        backlogBytes = byteCount;
+        listener.onBytes(byteCount, isLoading());
     }
 
     private void applyChange(Runnable change) {

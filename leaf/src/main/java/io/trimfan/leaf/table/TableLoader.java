@@ -8,6 +8,9 @@ public interface TableLoader {
     /** Holds the rows of {@code signatures}, and of no others. The state reflects that later, or at once. */
     void retainSignatures(List<Signature> signatures);
 
+    /** A frame has named rows that the tables lack, so the state should have their position for a while. */
+    void reportMissingRows();
+
     TableState getState();
 
     /** Calls {@code listener}, which must not block, after each later change of the state. */

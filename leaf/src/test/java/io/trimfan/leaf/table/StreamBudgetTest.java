@@ -2,11 +2,6 @@ package io.trimfan.leaf.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.feature.Feature;
-import io.trimfan.core.feature.Scope;
-import io.trimfan.core.feature.ValueType;
-import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,23 +11,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A leaf of the main job: 900 rows and 250 kB per frame, and a stream of 500 kB per second. */
 class StreamBudgetTest {
     private static final int TICKS_PER_SECOND = 4;
-    private static final int ROW_COUNT = 900;
-    /** Naming a row saves at least 200 bytes. */
-    private static final Signature SIGNATURE = Signature.of(
-            List.of(Feature.of("vector", Scope.CANDIDATE, ValueType.INT32).withDimension(51)));
-
     private static final int REQUIRED_BYTES = 250_000;
     private static final int RESIDENT_FRAME_BYTES = 21_000;
     private static final int STREAM_BYTES_PER_TICK = 125_000;
 
     private final StreamBudget budget = new StreamBudget(0);
     private int tickCount;
-    private boolean running = true;
+    private long allowanceBytes;
     private long backlogBytes;
     private double dueFrameCount;
     private double receivedBytes;
     private double requiredBytes;
     private int plainFrameCount;
+    private boolean hasHedges;
 
     @ParameterizedTest
     @ValueSource(doubles = {0.1, 1, 2, 2.5, 3, 5, 8, 500})
@@ -53,18 +44,34 @@ class StreamBudgetTest {
         assertThat(receivedBytes / requiredBytes).isLessThan(1.1);
     }
 
+    /** The traffic may end at any time, so no tick may rely on a later one's frames. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundHoldsAtEveryTickOfAResumption(boolean withHedges) {
+        hasHedges = withHedges;
+        runTraffic(600, _ -> 0);
+        for (int tick = 0; tick < 60 * TICKS_PER_SECOND; tick++) {
+            runTick(750);
+            assertThat(receivedBytes / requiredBytes).isLessThan(1.1);
+        }
+        assertThat(backlogBytes).isZero();
+    }
+
     @Test
     void busyLeafNeverPauses() {
+        budget.startGracePeriod(0);
+        runTraffic(1, _ -> 10);
+        plainFrameCount = 0;
         runTraffic(600, _ -> 10);
         assertThat(plainFrameCount).isZero();
     }
 
     @Test
-    void idleLeafGetsNoStreamAndResumesWithinASecondOfFullTraffic() {
-        runTraffic(600, _ -> 0);
-        assertThat(receivedBytes).isEqualTo(STREAM_BYTES_PER_TICK);
+    void idleLeafGetsNoStreamAndCatchesUpWithAMinuteWithinThreeSecondsOfPlainFrames() {
+        runTraffic(60, _ -> 0);
+        assertThat(receivedBytes).isZero();
 
-        runTraffic(1, _ -> 750);
+        runTraffic(3, _ -> 750);
         plainFrameCount = 0;
         runTraffic(60, _ -> 750);
 
@@ -75,33 +82,32 @@ class StreamBudgetTest {
     void streamRunsWithoutTrafficAfterAChangeOfVersions() {
         budget.startGracePeriod(0);
         runTraffic(24, _ -> 0);
-        assertThat(running).isTrue();
+        assertThat(backlogBytes).isZero();
         runTraffic(2, _ -> 0);
-        assertThat(running).isFalse();
+        assertThat(backlogBytes).isPositive();
     }
 
     private void runTraffic(int seconds, IntToDoubleFunction frameRateBySecond) {
         for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
-            for (dueFrameCount += frameRateBySecond.applyAsDouble(tick / TICKS_PER_SECOND) / TICKS_PER_SECOND;
-                    dueFrameCount >= 1;
-                    dueFrameCount--) {
-                int frameBytes = running ? RESIDENT_FRAME_BYTES : REQUIRED_BYTES + 63;
-                budget.recordFrame(frameBytes, REQUIRED_BYTES);
-                budget.recordDemand(SIGNATURE, running ? 0 : ROW_COUNT);
-                receivedBytes += frameBytes;
-                requiredBytes += REQUIRED_BYTES;
-                plainFrameCount += running ? 0 : 1;
-            }
-            if (running) {
-                budget.recordStream((int) backlogBytes, true);
-                budget.recordStream(STREAM_BYTES_PER_TICK, false);
-                receivedBytes += (double) (backlogBytes + STREAM_BYTES_PER_TICK);
-                backlogBytes = 0;
-            } else {
-                backlogBytes += STREAM_BYTES_PER_TICK;
-                budget.recordSkippedChanges(STREAM_BYTES_PER_TICK);
-            }
-            running = budget.updateBalance(backlogBytes, ++tickCount * 1_000_000_000L / TICKS_PER_SECOND);
+            runTick(frameRateBySecond.applyAsDouble(tick / TICKS_PER_SECOND));
         }
+    }
+
+    /** Any backlog makes the frames plain, which is the worst case: usually they still name the rows that have not changed. */
+    private void runTick(double frameRate) {
+        for (dueFrameCount += frameRate / TICKS_PER_SECOND; dueFrameCount >= 1; dueFrameCount--) {
+            int frameBytes = backlogBytes == 0 ? RESIDENT_FRAME_BYTES : REQUIRED_BYTES + 63;
+            // A root's own budget allows 3%.
+            frameBytes += hasHedges ? frameBytes * 3 / 100 : 0;
+            budget.recordFrame(frameBytes, REQUIRED_BYTES);
+            receivedBytes += frameBytes;
+            requiredBytes += REQUIRED_BYTES;
+            plainFrameCount += backlogBytes == 0 ? 0 : 1;
+        }
+        int streamBytes = (int) Math.min(allowanceBytes, backlogBytes + STREAM_BYTES_PER_TICK);
+        budget.recordStream(streamBytes);
+        receivedBytes += streamBytes;
+        backlogBytes += STREAM_BYTES_PER_TICK - streamBytes;
+        allowanceBytes = budget.updateBalance(++tickCount * 1_000_000_000L / TICKS_PER_SECOND);
     }
 }

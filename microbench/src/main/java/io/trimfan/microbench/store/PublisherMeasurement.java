@@ -24,6 +24,7 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.StreamClient;
+import io.trimfan.transport.StreamPosition;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
@@ -247,7 +248,7 @@ public final class PublisherMeasurement implements Callable<Integer> {
         public void onOrdinalCount(int ordinalCount) {}
 
         @Override
-        public void onEntries(IndexBlock block) {
+        public void onEntries(IndexBlock block, int lastBatch) {
             for (int index = 0; index < block.ordinals().length && loaded.getCount() == 0; index++) {
                 withdrawnCount.add(block.shapes()[index] == null ? 1 : -1);
                 Long writeNanos = writeNanosByRevision.remove(block.revisions()[index]);
@@ -258,7 +259,7 @@ public final class PublisherMeasurement implements Callable<Integer> {
         }
 
         @Override
-        public void onBatchEnd(long[] provenNanos) {
+        public void onBatchEnd(long[] provenNanos, StreamPosition position) {
             if (loaded.getCount() == 0) {
                 maxProofAgeNanos.accumulate(System.nanoTime() - oldestProofNanos);
             }
@@ -305,8 +306,5 @@ public final class PublisherMeasurement implements Callable<Integer> {
         public void onBytes(int count) {
             byteCount.add(count);
         }
-
-        @Override
-        public void onBacklog(long count, long changeCount) {}
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.trimfan.publisher.table.RowState;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.publisher.table.TableLimits;
+import io.trimfan.stream.RowStream;
 import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.SubscriberState;
 import io.trimfan.stream.wire.EntryReader;
@@ -69,7 +70,8 @@ public final class ReplicaConsumer implements StreamConsumer {
             }
         });
         changeListener.run();
-        return replication.createRequest(SubscriptionRequest.Content.REPLICA, SubscriptionRequest.NO_FEATURES, false);
+        return replication.createRequest(
+                SubscriptionRequest.Content.REPLICA, SubscriptionRequest.NO_FEATURES, RowStream.UNLIMITED_BYTES);
     }
 
     @Override

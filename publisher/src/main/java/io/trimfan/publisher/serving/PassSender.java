@@ -37,8 +37,6 @@ final class PassSender implements FrameSink {
     private final BlockEncoder encoder;
     private final BitSet forkedOrdinals;
     private final WireWriter frame = new WireWriter();
-    private @Nullable BacklogEstimator backlogEstimator;
-    private int previousBatch;
     private Position position;
 
     /** Null between passes. */
@@ -46,7 +44,8 @@ final class PassSender implements FrameSink {
 
     private boolean isRepairing;
     private boolean hasEndedBatch;
-    private boolean paused;
+    private long byteLimit;
+    private long blockBytes;
     private boolean isScheduled;
     private boolean closed;
     private long unacknowledgedBytes;
@@ -58,10 +57,9 @@ final class PassSender implements FrameSink {
         this.request = request;
         this.sentBytes = sentBytes;
         position = request.position();
-        previousBatch = table.getBatch();
         forkedOrdinals = request.forkedOrdinals();
         isRepairing = !forkedOrdinals.isEmpty();
-        paused = request.paused();
+        byteLimit = request.byteLimit();
         encoder = switch (request.content()) {
             case INDEX -> new IndexEncoder(table, this);
             case ROWS -> new TableEncoder(table, request.features(), this);
@@ -73,6 +71,7 @@ final class PassSender implements FrameSink {
     public void sendFrame(FrameKind kind, WireWriter content) {
         int length = content.sendFrame(link, kind);
         unacknowledgedBytes += length;
+        blockBytes += kind == FrameKind.PROGRESS ? 0 : length;
         sentBytes.increment(length);
     }
 
@@ -81,9 +80,8 @@ final class PassSender implements FrameSink {
         sendBlocks();
     }
 
-    void setPaused(boolean isPaused) {
-        paused = isPaused;
-        hasEndedBatch = false;
+    void setByteLimit(long newByteLimit) {
+        byteLimit = newByteLimit;
         sendBlocks();
     }
 
@@ -93,21 +91,15 @@ final class PassSender implements FrameSink {
 
     /** Runs after each of the table's batches. */
     void handleBatch() {
-        Position previous = Position.ofBatch(previousBatch);
-        previousBatch = table.getBatch();
-        if (paused && !closed && unacknowledgedBytes < WINDOW_BYTES) {
-            if (backlogEstimator == null) {
-                backlogEstimator = new BacklogEstimator(table, request.features());
-            }
-            long byteCount = backlogEstimator.estimateBytes(position, forkedOrdinals);
-            long changeByteCount = backlogEstimator.estimateBytes(previous, new BitSet());
-            sendFrame(FrameKind.BACKLOG, frame.writeVarint(byteCount).writeVarint(changeByteCount));
-        }
         sendBlocks();
     }
 
     void sendBlocks() {
-        while (!isScheduled && !closed && !paused && unacknowledgedBytes < WINDOW_BYTES && trySendBlock()) {
+        while (!isScheduled
+                && !closed
+                && blockBytes < byteLimit
+                && unacknowledgedBytes < WINDOW_BYTES
+                && trySendBlock()) {
             link.flush();
             if (!position.isLive()) {
                 // A load yields the thread after each block.
@@ -159,9 +151,10 @@ final class PassSender implements FrameSink {
         // During a repair, the subscriber may lack the source of a copy.
         int knownBatch = isRepairing && request.content() == Content.ROWS ? 0 : position.baseBatch();
         encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
+        long maxBytes = Math.min(MAX_BLOCK_BYTES, byteLimit - blockBytes);
         int ordinal = findNextOrdinal(position.nextOrdinal());
         for (int count = 0;
-                ordinal != BatchIndex.NONE && count < maxBlockOrdinalCount && encoder.getSize() < MAX_BLOCK_BYTES;
+                ordinal != BatchIndex.NONE && count < maxBlockOrdinalCount && encoder.getSize() < maxBytes;
                 count++) {
             encoder.addOrdinal(ordinal, forkedOrdinals.get(ordinal));
             if (isRepairing) {

@@ -78,8 +78,8 @@ final class SubscriberSession implements LinkListener {
             sender.handleBatch();
         } else if (kind == FrameKind.ACKNOWLEDGEMENT && sender != null) {
             sender.acknowledgeBytes(reader.readVarint());
-        } else if (kind == FrameKind.PAUSE && sender != null) {
-            sender.setPaused(reader.readBoolean());
+        } else if (kind == FrameKind.BYTE_LIMIT && sender != null) {
+            sender.setByteLimit(reader.readVarint());
         } else {
             throw new ProtocolException("unexpected stream frame %s from %s", kind, nodeId);
         }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Those of one request's candidates that the leaves hold. Immutable. */
@@ -95,6 +96,18 @@ public final class ResidentRows {
             failedIndexes.clear(index);
         });
         return new FetchedRows(ids, allRows, failedIndexes, fetched.deletedIndexes());
+    }
+
+    /** Returns the rows whose ordinals pass {@code filter}: this instance if all do. */
+    public ResidentRows retainRows(IntPredicate filter) {
+        @Nullable Row[] retained = rows.clone();
+        for (int index = 0; index < retained.length; index++) {
+            if (retained[index] != null && !filter.test(ordinals[index])) {
+                retained[index] = null;
+            }
+        }
+        ResidentRows result = new ResidentRows(ids, ordinals, retained, signatures);
+        return result.residentCount == residentCount ? this : result;
     }
 
     /** Returns the rows that are resident in the revision that {@code fetched} has. */

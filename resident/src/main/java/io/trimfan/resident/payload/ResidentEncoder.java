@@ -34,7 +34,8 @@ public final class ResidentEncoder {
 
     /** How a payload names the rows of {@code projection}. All signatures that can score the same candidates share it. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record RowNames(Projection projection, int[] ordinals, int[] inlineCandidates, RowDigest digest) {}
+    private record RowNames(
+            Projection projection, ResidentRows resident, int[] ordinals, int[] inlineCandidates, RowDigest digest) {}
 
     /** {@code suppliedIndexes} are those of the candidate features for which the caller has sent values. */
     private record StoredFeatures(Signature signature, ImmutableIntArray suppliedIndexes) {
@@ -119,7 +120,9 @@ public final class ResidentEncoder {
     }
 
     private RowNames nameRows(Projection projection, ResidentRows resident) {
-        if (latestNames != null && latestNames.projection.hasSameRows(projection)) {
+        if (latestNames != null
+                && latestNames.resident.equals(resident)
+                && latestNames.projection.hasSameRows(projection)) {
             return latestNames;
         }
         FetchedRows candidates = projection.getSnapshot().candidates();
@@ -141,7 +144,8 @@ public final class ResidentEncoder {
         }
         RowDigest digest = new RowDigest();
         digest.computeDigest(ids, revisions, rowCount);
-        latestNames = new RowNames(projection, ordinals, Arrays.copyOf(inlineCandidates, inlineCount), digest);
+        latestNames =
+                new RowNames(projection, resident, ordinals, Arrays.copyOf(inlineCandidates, inlineCount), digest);
         return latestNames;
     }
 }

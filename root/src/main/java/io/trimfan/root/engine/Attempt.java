@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.replica.AttemptListener;
 import io.trimfan.root.replica.ByteBudget;
@@ -34,6 +35,7 @@ final class Attempt implements AttemptListener {
     private final Announcement target;
     private final AttemptKind kind;
     private final FrameForm form;
+    private final ResidentRows rows;
     private final ByteBudget.Account account;
     private final Listener listener;
     private FrameSender.@Nullable SentFrame frame;
@@ -46,6 +48,7 @@ final class Attempt implements AttemptListener {
             Announcement target,
             AttemptKind kind,
             FrameForm form,
+            ResidentRows rows,
             ByteBudget.Account account,
             Listener listener) {
         this.context = context;
@@ -53,6 +56,7 @@ final class Attempt implements AttemptListener {
         this.target = target;
         this.kind = kind;
         this.form = form;
+        this.rows = rows;
         this.account = account;
         this.listener = listener;
     }
@@ -65,7 +69,11 @@ final class Attempt implements AttemptListener {
                 .recordAttempt(kind);
         try {
             PayloadFactory.Body body = context.payloads()
-                    .buildBody(target.signature(), form, context.engine().view().getUnionSignature());
+                    .buildBody(
+                            target.signature(),
+                            form,
+                            rows,
+                            context.engine().view().getUnionSignature());
             // A failover may follow a step of this root's clock, after which every leaf takes a fresh frame for
             // expired.
             boolean expires = kind != AttemptKind.FAILOVER;
@@ -98,6 +106,11 @@ final class Attempt implements AttemptListener {
 
     FrameForm getForm() {
         return form;
+    }
+
+    /** Returns the rows that the leaf holds, which a resident frame names. */
+    ResidentRows getRows() {
+        return rows;
     }
 
     /** Returns the signature for which the frame selects its candidates. */

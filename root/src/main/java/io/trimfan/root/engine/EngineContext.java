@@ -12,5 +12,6 @@ record EngineContext(
         ClusterView view,
         RowCache rowCache,
         ResidentIndex index,
+        PausedLeafShare pausedLeafShare,
         AdmissionController admission,
         RootMetrics metrics) {}

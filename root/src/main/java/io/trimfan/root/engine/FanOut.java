@@ -33,8 +33,8 @@ final class FanOut implements PartitionCall.Listener {
     private static final int MAX_UNSCORED_COUNT_WITHOUT_USER = 4_096;
 
     interface Listener {
-        /** Asks for a new fan-out with a newer snapshot, if {@code needsValues} one of fetched rows. If this returns true, there are no further calls. */
-        boolean tryRestart(boolean needsValues);
+        /** Asks for a new fan-out with a newer snapshot. If this returns true, there are no further calls. */
+        boolean tryRestart(RestartReason reason);
 
         void onResult(ScoreResult result);
 
@@ -149,18 +149,14 @@ final class FanOut implements PartitionCall.Listener {
         if (!isCovered
                 || context.view().getRequiredGroups().extendedNanos()
                         != input.groups().extendedNanos()) {
-            requestRestart(false);
+            requestRestart(RestartReason.GROUPS);
         }
         return !finished && isCovered;
     }
 
     @Override
-    public void requestValues() {
-        requestRestart(true);
-    }
-
-    private void requestRestart(boolean needsValues) {
-        if (!finished && listener.tryRestart(needsValues)) {
+    public void requestRestart(RestartReason reason) {
+        if (!finished && listener.tryRestart(reason)) {
             stop();
         }
     }

@@ -10,7 +10,8 @@ import java.util.Set;
  * @param groups the groups that the snapshot's rows were checked for
  * @param replicaSeed the random part of the choice of replicas, which is the same for all partitions
  * @param resident the snapshot's candidates that the leaves hold
- * @param hasFetchedValues whether a resident row lacks its values only if their fetch has failed
+ * @param unfetched those of {@code resident} that were not fetched. Any other lacks its values only if their fetch has failed.
+ * @param includesPaused whether {@link PausedLeafShare} has selected the request
  * @param routedPartitions the partitions that got a frame of this request, also from an earlier fan-out
  */
 record FanOutInput(
@@ -21,8 +22,13 @@ record FanOutInput(
         long responseDueNanos,
         long replicaSeed,
         ResidentRows resident,
-        boolean hasFetchedValues,
+        ResidentRows unfetched,
+        boolean includesPaused,
         Set<String> routedPartitions) {
     /** The share of the timeout that must be left for a request to start again with a new snapshot. */
     static final int RESTART_DIVISOR = 4;
+
+    boolean hasFetchedValues() {
+        return unfetched.getResidentCount() == 0;
+    }
 }

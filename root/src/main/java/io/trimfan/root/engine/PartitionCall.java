@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.core.hedge.HedgePolicy;
+import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.canary.CallOutcome;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.replica.ByteBudget;
@@ -33,8 +34,8 @@ final class PartitionCall implements Attempt.Listener {
         /** Whether a frame of {@code signature} may be built from the current snapshot. */
         boolean prepareSend(Signature signature);
 
-        /** Asks for a new fan-out, with a snapshot that has the values of every row. */
-        void requestValues();
+        /** Asks for a new fan-out, with a newer snapshot. */
+        void requestRestart(RestartReason reason);
 
         void onCallCompleted();
     }
@@ -249,15 +250,13 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         long startNanos = context.getNanoTime();
-        FrameForm form = selectForm(connection, version.signature(), untrimmed, startNanos);
-        if (kind == AttemptKind.HEDGE
-                && form != FrameForm.RESIDENT
-                && requireNonNull(findLatestPendingAttempt()).getForm() == FrameForm.RESIDENT) {
-            // The hedge would be far larger than the frame that is late.
+        ResidentRows rows = connection.retainHeldRows(context.input().resident());
+        FrameForm form = selectForm(connection, version.signature(), rows, untrimmed, startNanos);
+        if (kind == AttemptKind.HEDGE && isLargerThanPendingFrame(form, rows)) {
             return;
         }
-        if (!context.input().hasFetchedValues() && context.payloads().lacksValues(version.signature(), form)) {
-            handleLackOfValues();
+        if (needsUnfetchedValues(connection, version.signature(), form)) {
+            handleLackOfValues(form);
             return;
         }
         ByteBudget.Account account = connection
@@ -271,7 +270,7 @@ final class PartitionCall implements Attempt.Listener {
             account.close();
             return;
         }
-        Attempt attempt = new Attempt(context, connection, version, kind, form, account, this);
+        Attempt attempt = new Attempt(context, connection, version, kind, form, rows, account, this);
         if (attempts.isEmpty()) {
             firstVersion = version;
             firstAttemptNanos = startNanos;
@@ -286,26 +285,43 @@ final class PartitionCall implements Attempt.Listener {
                 this::isEligible,
                 attempts.isEmpty(),
                 context.input().resident().getResidentCount() > 0,
+                context.input().includesPaused(),
                 context.input().replicaSeed(),
                 nowNanos);
     }
 
-    private FrameForm selectForm(LeafConnection connection, Signature signature, boolean untrimmed, long nowNanos) {
+    /** Whether a frame would have values that the late one only names. */
+    private boolean isLargerThanPendingFrame(FrameForm form, ResidentRows rows) {
+        Attempt pending = requireNonNull(findLatestPendingAttempt());
+        return pending.getForm() == FrameForm.RESIDENT
+                && (form != FrameForm.RESIDENT
+                        || rows.getResidentCount() < pending.getRows().getResidentCount());
+    }
+
+    private boolean needsUnfetchedValues(LeafConnection connection, Signature signature, FrameForm form) {
+        ResidentRows unfetched = context.input().unfetched();
+        return form == FrameForm.RESIDENT
+                ? !connection.retainHeldRows(unfetched).equals(unfetched)
+                : !context.input().hasFetchedValues() && context.payloads().lacksValues(signature, form);
+    }
+
+    private FrameForm selectForm(
+            LeafConnection connection, Signature signature, ResidentRows rows, boolean untrimmed, long nowNanos) {
         if (untrimmed || !context.engine().settings().trimming()) {
             return FrameForm.UNTRIMMED;
         }
         return connection.hasResidentRows(signature, nowNanos)
-                        && context.payloads().allowsResidentForm(signature)
+                        && context.payloads().allowsResidentForm(signature, rows)
                 ? FrameForm.RESIDENT
                 : FrameForm.PLAIN;
     }
 
     /** The store keeps no old revisions, so the values require a new snapshot. */
-    private void handleLackOfValues() {
+    private void handleLackOfValues(FrameForm form) {
         if (target.isShadow()) {
             skipShadow();
         } else {
-            listener.requestValues();
+            listener.requestRestart(form == FrameForm.RESIDENT ? RestartReason.SOME_VALUES : RestartReason.ALL_VALUES);
             failIfIdle(Reason.UNAVAILABLE);
         }
     }

@@ -5,6 +5,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.canary.CanaryAssignment;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,7 @@ record PartitionTarget(
      *
      * @param isFirstAttempt whether an ejected replica keeps that preference. Later attempts must reach one that answers.
      * @param prefersResident whether, among replicas of equal preference, those that hold the resident rows come first
+     * @param includesPaused see {@link LeafConnection#rankByMissingRows}
      */
     @Nullable
     LeafConnection selectConnection(
@@ -73,22 +76,49 @@ record PartitionTarget(
             Predicate<LeafConnection> filter,
             boolean isFirstAttempt,
             boolean prefersResident,
+            boolean includesPaused,
             long seed,
             long nowNanos) {
         List<Predicate<LeafConnection>> preferences = getUserVersion() == null
                 ? List.of(this::isUpToDate, _ -> true)
                 : List.of(this::hasUserVersion, this::isUpToDate, _ -> true);
-        Predicate<LeafConnection> isPreferred = connection -> !prefersResident
-                || connection.hasResidentRows(selectVersion(connection).signature(), nowNanos);
+        ToIntFunction<LeafConnection> ranking = connection -> prefersResident
+                ? connection.rankByMissingRows(selectVersion(connection).signature(), includesPaused, nowNanos)
+                : 0;
         LeafConnection firstEjected = null;
         for (Predicate<LeafConnection> preference : preferences) {
-            LeafConnection connection = replicas.selectConnection(filter.and(preference), isPreferred, seed, nowNanos);
+            LeafConnection connection = replicas.selectConnection(filter.and(preference), ranking, seed, nowNanos);
             if (connection != null && (isFirstAttempt || !connection.isEjected(nowNanos))) {
                 return connection;
             }
             firstEjected = firstEjected == null ? connection : firstEjected;
         }
         return firstEjected;
+    }
+
+    /**
+     * Returns those of {@code rows} that every replica has which may get the request's first frame, or with {@code includesAll} any
+     * later one. A replica without tables does not count, because it needs the values of every row.
+     */
+    ResidentRows retainHeldRows(
+            ResidentRows rows, ReplicaSet replicas, boolean includesAll, boolean includesPaused, long nowNanos) {
+        List<LeafConnection> connections = replicas.listConnectionsIfLagging();
+        LeafConnection selected = connections.isEmpty()
+                ? null
+                : selectConnection(replicas, this::acceptsConnection, true, true, includesPaused, 0, nowNanos);
+        if (selected == null) {
+            return rows;
+        }
+        int selectedRank = selected.rankByMissingRows(selectVersion(selected).signature(), includesPaused, nowNanos);
+        int maxRank = includesAll ? Math.max(1, selectedRank) : selectedRank;
+        ResidentRows held = rows;
+        for (LeafConnection connection : connections) {
+            if (connection.rankByMissingRows(selectVersion(connection).signature(), includesPaused, nowNanos) <= maxRank
+                    && (connection.equals(selected) || !connection.isEjected(nowNanos))) {
+                held = connection.retainHeldRows(held);
+            }
+        }
+        return held;
     }
 
     boolean isShadow() {

@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.Projection;
+import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.transport.Payload;
@@ -29,10 +30,17 @@ final class PayloadFactory {
 
     private @Nullable Body latestBody;
 
+    /** The rows that the latest resident body names, and the snapshot that it was built from. */
+    private ResidentRows namedRows;
+
+    private FeatureSnapshot namedSnapshot;
+
     PayloadFactory(Worker worker, FeatureSnapshot snapshot, ResidentRows resident) {
         this.worker = worker;
         this.snapshot = snapshot;
         this.resident = resident;
+        namedRows = resident;
+        namedSnapshot = snapshot;
     }
 
     FeatureSnapshot getSnapshot() {
@@ -44,9 +52,9 @@ final class PayloadFactory {
         return worker.projector().project(snapshot, signature).getRowCount() > 0;
     }
 
-    /** Whether a resident payload is possible, and smaller than the plain one. */
-    boolean allowsResidentForm(Signature signature) {
-        if (resident.getResidentCount() == 0 || !resident.coversSignature(signature)) {
+    /** Whether a resident payload that names {@code rows} is possible, and smaller than the plain one. */
+    boolean allowsResidentForm(Signature signature, ResidentRows rows) {
+        if (rows.getResidentCount() == 0 || !resident.coversSignature(signature)) {
             return false;
         }
         Projection projection = worker.projector().project(snapshot, signature);
@@ -56,7 +64,7 @@ final class PayloadFactory {
                         signature,
                         snapshot.inline(),
                         projection.getRowCount(),
-                        encoder.countResidentRows(projection, resident));
+                        encoder.countResidentRows(projection, rows));
     }
 
     /** Whether a frame that is not resident would read a row of which the snapshot has no values. */
@@ -69,9 +77,10 @@ final class PayloadFactory {
                 && !snapshot.candidates().findRowsWithoutValues().isEmpty();
     }
 
-    /** A frame that {@link #lacksValues} lists those candidates as unscored. {@code union} has every feature. */
-    Body buildBody(Signature signature, FrameForm form, Signature union) {
+    /** A frame lists as unscored the candidates whose values it needs and the snapshot lacks. A resident one names {@code rows}. {@code union} has every feature. */
+    Body buildBody(Signature signature, FrameForm form, ResidentRows rows, Signature union) {
         if (form == FrameForm.RESIDENT) {
+            selectNamedRows(rows);
             return buildResidentBody(signature);
         }
         FeatureSnapshot source = lacksValues(signature, form) ? getSnapshotWithValues() : snapshot;
@@ -103,6 +112,7 @@ final class PayloadFactory {
         releaseLatestPayload();
         worker.residentEncoder().releaseSnapshot();
         worker.projector().releaseSnapshot(snapshot);
+        worker.projector().releaseSnapshot(namedSnapshot);
         if (snapshotWithValues != null) {
             worker.projector().releaseSnapshot(snapshotWithValues);
         }
@@ -115,11 +125,23 @@ final class PayloadFactory {
         }
     }
 
+    private void selectNamedRows(ResidentRows rows) {
+        if (!rows.equals(namedRows)) {
+            releaseLatestPayload();
+            BitSet failedIndexes = new BitSet();
+            snapshot.candidates().findRowsWithoutValues().stream()
+                    .filter(index -> rows.getOrdinal(index) == ResidentFormat.INLINE)
+                    .forEach(failedIndexes::set);
+            namedRows = rows;
+            namedSnapshot = failedIndexes.isEmpty() ? snapshot : snapshot.withoutCandidates(failedIndexes);
+        }
+    }
+
     private Body buildResidentBody(Signature signature) {
         Body body = findLatestBody(signature, FrameForm.RESIDENT);
         if (body == null) {
-            Projection projection = worker.projector().project(snapshot, signature);
-            ResidentEncoder.PreparedPayload prepared = worker.residentEncoder().preparePayload(projection, resident);
+            Projection projection = worker.projector().project(namedSnapshot, signature);
+            ResidentEncoder.PreparedPayload prepared = worker.residentEncoder().preparePayload(projection, namedRows);
             PayloadContent content = new PayloadContent(
                     projection.getRowCount(), Payload.checkSize(prepared.minRequiredBytes()), projection.getUnscored());
             body = new Body(

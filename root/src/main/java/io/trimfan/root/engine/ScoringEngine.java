@@ -16,6 +16,7 @@ import io.trimfan.root.admission.AdmissionController;
 import io.trimfan.root.admission.LinkBacklog;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.admission.RootMemory;
+import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.OmissionResolver;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
@@ -73,6 +74,7 @@ public final class ScoringEngine implements ScoringService {
                         runtimes.getLast().scheduler(),
                         meterRegistry),
                 new ResidentIndex(RootMemory.computeMaxOrdinalCount(settings.cacheBytes()), clock.getAsLong()),
+                new PausedLeafShare(clock.getAsLong()),
                 new AdmissionController(clock, RootMemory.createRowBudget(settings.cacheBytes())),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
@@ -124,6 +126,10 @@ public final class ScoringEngine implements ScoringService {
     /** Frames are plain until an {@link io.trimfan.root.fetch.IndexUpdater} fills this. */
     public ResidentIndex getIndex() {
         return context.index();
+    }
+
+    public IndexBatches getIndexBatches() {
+        return context.view().getIndexBatches();
     }
 
     public void updateClusterState(ClusterState state) {

@@ -54,6 +54,7 @@ final class ScoringRequest implements FanOut.Listener {
     private WorkerAssignment assignment;
     private List<PartitionTarget> targets = List.of();
     private long requestId;
+    private boolean includesPaused;
     private long replicaSeed;
     private @Nullable FanOutInput input;
     private long fetchNanos;
@@ -106,6 +107,7 @@ final class ScoringRequest implements FanOut.Listener {
                 context.view().getTopology());
         replicaSeed = getWorker().batcher().drawReplicaSeed();
         fetchNanos = getNanoTime();
+        includesPaused = context.pausedLeafShare().trySelectRequest(requestId, fetchNanos);
         if (permit.needsSample()) {
             fetchSample();
         } else {
@@ -153,6 +155,7 @@ final class ScoringRequest implements FanOut.Listener {
                     target::acceptsConnection,
                     /* isFirstAttempt= */ true,
                     /* prefersResident= */ true,
+                    includesPaused,
                     replicaSeed,
                     nowNanos);
             if (connection == null) {
@@ -161,7 +164,6 @@ final class ScoringRequest implements FanOut.Listener {
             Signature signature = target.selectVersion(connection).signature();
             if (encoder.savesBytes(
                     signature, query.features(), query.candidateIds().length, resident.getResidentCount())) {
-                replicas.recordDemand(resident.getResidentCount());
                 boolean isResident = connection.hasResidentRows(signature, nowNanos);
                 hasResidentFrame |= isResident;
                 hasPlainFrame |= !isResident;
@@ -170,6 +172,16 @@ final class ScoringRequest implements FanOut.Listener {
             }
         }
         return !hasPlainFrame ? Residency.ALL : hasResidentFrame ? Residency.SOME : Residency.NONE;
+    }
+
+    /** Leaves out the rows that a lagging leaf needs inline. A restart may follow a failover, so it considers every replica. */
+    private ResidentRows retainHeldRows(ResidentRows indexed, long nowNanos) {
+        ResidentRows held = indexed;
+        for (PartitionTarget target : targets) {
+            ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
+            held = target.retainHeldRows(held, replicas, restartCount > 0, includesPaused, nowNanos);
+        }
+        return held;
     }
 
     private void fetchSnapshot() {
@@ -181,20 +193,22 @@ final class ScoringRequest implements FanOut.Listener {
                     FetchedRows.ofFailure(query.candidateIds()),
                     groups,
                     ResidentRows.NONE,
-                    true);
+                    ResidentRows.NONE);
             return;
         }
         ResidentRows indexed =
                 context.index().lookUpRows(query.candidateIds(), context.view().getAnnouncedSignatures(), startNanos);
-        Residency residency = predictResidency(indexed, startNanos);
+        ResidentRows held = retainHeldRows(indexed, startNanos);
+        Residency residency = predictResidency(held, startNanos);
         boolean fetchesValues = residency != Residency.ALL || hasRestartedForValues || query.keepsValues();
         // A row whose fetch fails still serves the resident frames.
-        boolean keepsFailedRows = residency != Residency.NONE && !query.keepsValues();
-        context.metrics().recordIndexHits(fetchesValues ? 0 : indexed.getResidentCount());
+        boolean keepsFailedRows = (residency != Residency.NONE || !held.equals(indexed)) && !query.keepsValues();
+        ResidentRows unfetched = fetchesValues ? ResidentRows.NONE : held;
+        context.metrics().recordIndexHits(unfetched.getResidentCount());
         RowCache.RequestLookup lookup = context.rowCache()
                 .lookUpRequest(
                         query.userId(),
-                        fetchesValues ? query.candidateIds() : indexed.listOtherIds(),
+                        fetchesValues ? query.candidateIds() : held.listOtherIds(),
                         groups,
                         query.keepsValues() ? GroupDemand.EVERY_GROUP : GroupDemand.REQUIRED_GROUPS,
                         startNanos);
@@ -221,10 +235,10 @@ final class ScoringRequest implements FanOut.Listener {
                             permit.recordWorkerWait(elapsedNanos - maxWaitNanos);
                             FetchedRows userRows = user.collectRows();
                             FetchedRows fetched = candidates.collectRows();
-                            FetchedRows candidateRows = !fetchesValues
-                                    ? indexed.addOtherRows(fetched)
-                                    : keepsFailedRows ? indexed.replaceFailedRows(fetched) : fetched;
-                            ResidentRows resident = fetchesValues ? indexed.retainRevisions(candidateRows) : indexed;
+                            FetchedRows allRows = fetchesValues ? fetched : held.addOtherRows(fetched);
+                            FetchedRows candidateRows = keepsFailedRows ? indexed.replaceFailedRows(allRows) : allRows;
+                            ResidentRows resident =
+                                    unfetched.equals(indexed) ? indexed : indexed.retainRevisions(candidateRows);
                             if (!userRows.failedIndexes().isEmpty()) {
                                 fetchError = user.describeFailure();
                             } else if (!fetched.failedIndexes().isEmpty()) {
@@ -236,7 +250,7 @@ final class ScoringRequest implements FanOut.Listener {
                                         query, context.view().getCatalog()));
                             }
                             runOnMatchingWorker(
-                                    () -> startFanOut(userRows, candidateRows, groups, resident, fetchesValues));
+                                    () -> startFanOut(userRows, candidateRows, groups, resident, unfetched));
                         }));
     }
 
@@ -262,7 +276,7 @@ final class ScoringRequest implements FanOut.Listener {
             FetchedRows candidates,
             RequiredGroups groups,
             ResidentRows resident,
-            boolean hasFetchedValues) {
+            ResidentRows unfetched) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
         getWorker().batcher().addMember(() -> {
@@ -274,21 +288,22 @@ final class ScoringRequest implements FanOut.Listener {
                     responseDueNanos,
                     replicaSeed,
                     resident,
-                    hasFetchedValues,
+                    unfetched,
+                    includesPaused,
                     routedPartitions);
             return new FanOut(context, getWorker(), input, snapshot, this).planSends(targets);
         });
     }
 
     @Override
-    public boolean tryRestart(boolean needsValues) {
+    public boolean tryRestart(RestartReason reason) {
         if (restartCount == MAX_RESTART_COUNT
                 || responseDueNanos - getNanoTime() < timeoutNanos / FanOutInput.RESTART_DIVISOR) {
             return false;
         }
         restartCount++;
-        if (needsValues) {
-            hasRestartedForValues = true;
+        hasRestartedForValues |= reason == RestartReason.ALL_VALUES;
+        if (reason != RestartReason.GROUPS) {
             context.metrics().recordValueRestart();
         }
         submitContinuation(this::fetchSnapshot);

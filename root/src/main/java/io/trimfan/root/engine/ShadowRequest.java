@@ -45,7 +45,8 @@ final class ShadowRequest implements FanOut.Listener {
                 nowNanos + answered.timeoutNanos(),
                 answered.replicaSeed(),
                 answered.resident(),
-                answered.hasFetchedValues(),
+                answered.unfetched(),
+                answered.includesPaused(),
                 new HashSet<>());
         new FanOut(context, worker, input, result.snapshot(), this)
                 .planSends(targets)
@@ -53,7 +54,7 @@ final class ShadowRequest implements FanOut.Listener {
     }
 
     @Override
-    public boolean tryRestart(boolean needsValues) {
+    public boolean tryRestart(RestartReason reason) {
         return false;
     }
 

@@ -7,6 +7,7 @@ import io.trimfan.resident.IndexBlock;
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.transport.Scheduler;
+import io.trimfan.transport.StreamPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,9 +16,9 @@ import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies the publisher's stream to a root's index, late enough that the leaves hold each row that it names. */
+/** Applies the publisher's stream to a root's index, late enough that a leaf either holds each row that it names, or has reported its position. */
 public final class IndexUpdater implements IndexListener {
-    /** A leaf that lags by more rejects frames. The delay is part of the 2 s within which a write is used. */
+    /** A leaf that lags by more gets the rows that it lacks inline. The delay is part of the 2 s within which a write is used. */
     public static final long DELAY_NANOS = MILLISECONDS.toNanos(400);
 
     /** Bounds the entries that wait for their batch's end to about 40 MB. */
@@ -28,7 +29,10 @@ public final class IndexUpdater implements IndexListener {
 
     private static final Logger logger = LoggerFactory.getLogger(IndexUpdater.class);
 
+    private record Entries(IndexBlock block, int lastBatch) {}
+
     private final ResidentIndex index;
+    private final IndexBatches batches;
     private final Scheduler scheduler;
     private final Queue<Runnable> delayedSteps = new ArrayDeque<>();
 
@@ -36,19 +40,21 @@ public final class IndexUpdater implements IndexListener {
     private final Deque<long[]> proofs = new ArrayDeque<>();
 
     /** The current batch's entries. After a failover they may be older rows, which only the batch's own proofs cover. */
-    private final List<IndexBlock> pendingBlocks = new ArrayList<>();
+    private final List<Entries> pendingBlocks = new ArrayList<>();
 
     private long batchEntryCount;
     private boolean isIndexFull;
 
     /** {@code scheduler} is that of the subscription. */
-    public IndexUpdater(ResidentIndex index, Scheduler scheduler) {
+    public IndexUpdater(ResidentIndex index, IndexBatches batches, Scheduler scheduler) {
         this.index = index;
+        this.batches = batches;
         this.scheduler = scheduler;
     }
 
     @Override
     public void onOrdinalCount(int ordinalCount) {
+        batches.reserveOrdinals(ordinalCount);
         if (!index.reserveOrdinals(ordinalCount) && !isIndexFull) {
             isIndexFull = true;
             logger.warn(
@@ -58,13 +64,14 @@ public final class IndexUpdater implements IndexListener {
     }
 
     @Override
-    public void onEntries(IndexBlock block) {
+    public void onEntries(IndexBlock block, int lastBatch) {
+        Entries entries = new Entries(block, lastBatch);
         if (proofs.isEmpty()) {
             // No request reads the index before its first proof.
-            index.applyBlock(block);
+            applyEntries(entries);
             return;
         }
-        pendingBlocks.add(block);
+        pendingBlocks.add(entries);
         batchEntryCount += block.ordinals().length;
         if (batchEntryCount > MAX_PENDING_ENTRY_COUNT) {
             applyPendingBlocks(new long[] {scheduler.getNanoTime() - EXPIRED_PROOF_NANOS});
@@ -72,7 +79,8 @@ public final class IndexUpdater implements IndexListener {
     }
 
     @Override
-    public void onBatchEnd(long[] provenNanos) {
+    public void onBatchEnd(long[] provenNanos, StreamPosition position) {
+        runDelayed(() -> batches.startBatch(position));
         long[] batchProofs = provenNanos.clone();
         applyPendingBlocks(batchProofs);
         batchEntryCount = 0;
@@ -81,6 +89,7 @@ public final class IndexUpdater implements IndexListener {
             if (index.isLoaded()) {
                 proofs.removeFirst();
             }
+            batches.endBatch(position);
             index.applyProofs(batchProofs);
         });
     }
@@ -94,9 +103,14 @@ public final class IndexUpdater implements IndexListener {
         if (isLowered && index.isLoaded()) {
             index.applyProofs(proofs.getFirst());
         }
-        List<IndexBlock> blocks = List.copyOf(pendingBlocks);
+        List<Entries> blocks = List.copyOf(pendingBlocks);
         pendingBlocks.clear();
-        runDelayed(() -> blocks.forEach(index::applyBlock));
+        runDelayed(() -> blocks.forEach(this::applyEntries));
+    }
+
+    private void applyEntries(Entries entries) {
+        batches.recordBlock(entries.block, entries.lastBatch);
+        index.applyBlock(entries.block);
     }
 
     /** Returns whether any of {@code target} was later than its limit. With another shard count, every limit applies. */

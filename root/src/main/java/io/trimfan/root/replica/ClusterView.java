@@ -15,6 +15,7 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.root.canary.RunningCanaries;
+import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.RegistryRecords;
@@ -39,6 +40,7 @@ public final class ClusterView {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
     private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
+    private final IndexBatches indexBatches = new IndexBatches();
     private final TrafficClock trafficClock;
     private final PermittedVersions permittedVersions;
     private final Map<String, ByteBudget> byteBudgets = new ConcurrentHashMap<>();
@@ -177,6 +179,10 @@ public final class ClusterView {
 
     public ColdStartRows getColdStartRows() {
         return coldStartRows;
+    }
+
+    public IndexBatches getIndexBatches() {
+        return indexBatches;
     }
 
     public RunningCanaries getCanaries() {

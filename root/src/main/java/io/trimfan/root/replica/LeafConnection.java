@@ -11,6 +11,7 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.node.Role;
+import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.admission.QueueMonitor;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.RootStatus.Health;
@@ -29,6 +30,7 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
+import io.trimfan.transport.TablePosition;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -47,8 +49,6 @@ public final class LeafConnection implements LinkListener {
 
     /** How long a leaf that lacked rows gets no resident frames. It usually lags only briefly. */
     static final long ROW_RETRY_NANOS = MILLISECONDS.toNanos(250);
-
-    private static final long DEMAND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     private final WorkerContext context;
     private final LeafIdentity identity;
@@ -70,8 +70,6 @@ public final class LeafConnection implements LinkListener {
     private @Nullable Consumer<Message.CatalogReply> catalogListener;
     private Message.TableStatus tableStatus = Message.TableStatus.NONE;
     private long rowRetryNanos;
-    private double demandedRowCount;
-    private long demandNanos;
     private boolean established;
     private boolean pingPending;
     private boolean suspected;
@@ -89,7 +87,6 @@ public final class LeafConnection implements LinkListener {
         long nowNanos = context.scheduler().getNanoTime();
         detector = new FailureDetector(nowNanos);
         rowRetryNanos = nowNanos;
-        demandNanos = nowNanos;
         // The first announcement answers the handshake.
         detector.recordRequest(nowNanos);
     }
@@ -181,15 +178,41 @@ public final class LeafConnection implements LinkListener {
         return byteBudget;
     }
 
-    /** Whether the leaf needs no values of resident rows to score {@code signature}. */
+    /** Whether the leaf takes resident frames of {@code signature}, or needs no rows for it. */
     public boolean hasResidentRows(Signature signature, long nowNanos) {
         return !signature.readsScope(Scope.CANDIDATE)
                 || (tableStatus.signatureIds().contains(signature.getId()) && nowNanos - rowRetryNanos >= 0);
     }
 
-    /** Counts resident rows that the leaf would have been asked for, if it has paused its stream. */
-    void recordDemand(double rowCount) {
-        demandedRowCount += tableStatus.paused() ? rowCount : 0;
+    /** Whether the leaf's tables may lack rows of the index. */
+    public boolean isLagging() {
+        return !tableStatus.positions().isEmpty();
+    }
+
+    /** Returns those of {@code rows} that the leaf's tables have: the same instance if they have all. */
+    public ResidentRows retainHeldRows(ResidentRows rows) {
+        ResidentRows held = rows;
+        for (TablePosition table : tableStatus.positions()) {
+            held = context.view().getIndexBatches().retainHeldRows(held, table);
+        }
+        return held;
+    }
+
+    /**
+     * Returns 0 if the leaf has every resident row for {@code signature}, 1 if it lacks some, and 2 if it has no tables.
+     *
+     * @param includesPaused whether a leaf that lacks rows because its stream is paused ranks like one that has all
+     */
+    public int rankByMissingRows(Signature signature, boolean includesPaused, long nowNanos) {
+        if (!hasResidentRows(signature, nowNanos)) {
+            return 2;
+        }
+        return !isLagging()
+                        || (includesPaused && tableStatus.paused())
+                        || tableStatus.positions().stream()
+                                .allMatch(context.view().getIndexBatches()::hasEveryRow)
+                ? 0
+                : 1;
     }
 
     /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
@@ -237,11 +260,6 @@ public final class LeafConnection implements LinkListener {
             context.metrics().recordEjection();
         }
         unansweredBytes.recordSilence(detector.getSilenceNanos(nowNanos), nowNanos);
-        if (demandedRowCount >= 1 && nowNanos - demandNanos >= DEMAND_INTERVAL_NANOS) {
-            requireNonNull(link).send(new Message.Demand((long) demandedRowCount));
-            demandedRowCount = 0;
-            demandNanos = nowNanos;
-        }
         long intervalNanos = slow ? SLOW_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
         if (detector.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
             close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
@@ -310,7 +328,13 @@ public final class LeafConnection implements LinkListener {
                 catalogListener = null;
                 listener.accept(reply);
             }
-            case Message.TableStatus status -> tableStatus = status;
+            case Message.TableStatus status -> {
+                // A first position explains the rejection that preceded it.
+                if (!isLagging() && !status.positions().isEmpty()) {
+                    rowRetryNanos = nowNanos;
+                }
+                tableStatus = status;
+            }
             case Withdrawal _ -> replaceAnnouncement(null);
             case Message.Standby standby -> replaceStandby(standby.version());
             case DesiredState state -> {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ public final class ReplicaSet {
 
     /** Latencies below this count as equal, so that a canary's share of traffic is its share of the leaves. */
     private static final long LATENCY_FLOOR_NANOS = MILLISECONDS.toNanos(10);
+
+    private static final int EJECTED_RANK = 3;
 
     private final WorkerContext context;
     private final HedgePolicy hedgePolicy;
@@ -55,10 +58,10 @@ public final class ReplicaSet {
      * factor of two of each other are chosen at random, so that roots with the same stale estimates do not all select one replica.
      * One {@code seed} selects the same combination of leaves in all partitions each time.
      *
-     * @param isPreferred selects the replicas that come first, unless they are ejected
+     * @param ranking replicas of a lower rank come first, unless they are ejected. Ranks are below {@link #EJECTED_RANK}.
      */
     public @Nullable LeafConnection selectConnection(
-            Predicate<LeafConnection> filter, Predicate<LeafConnection> isPreferred, long seed, long nowNanos) {
+            Predicate<LeafConnection> filter, ToIntFunction<LeafConnection> ranking, long seed, long nowNanos) {
         LeafConnection best = null;
         int bestRank = Integer.MAX_VALUE;
         double bestCost = Double.POSITIVE_INFINITY;
@@ -71,7 +74,7 @@ public final class ReplicaSet {
                 continue;
             }
             double cost = computeCost(connection, nowNanos) * getCostFactor(seed, index);
-            int rank = (connection.isEjected(nowNanos) ? 2 : 0) + (isPreferred.test(connection) ? 0 : 1);
+            int rank = (connection.isEjected(nowNanos) ? EJECTED_RANK : 0) + ranking.applyAsInt(connection);
             if (rank == bestRank ? cost < bestCost : rank < bestRank) {
                 best = connection;
                 bestCost = cost;
@@ -81,14 +84,18 @@ public final class ReplicaSet {
         return best;
     }
 
-    /** Divides a request's resident rows among the replicas, so that one with a paused stream learns when to resume it. */
-    public void recordDemand(int rowCount) {
+    /** Returns the serving connections if any of them may lack resident rows, and otherwise none. */
+    public List<LeafConnection> listConnectionsIfLagging() {
         for (int index = 0; index < replicas.size(); index++) {
-            LeafConnection connection = replicas.get(index).getConnection();
-            if (connection != null) {
-                connection.recordDemand((double) rowCount / Math.min(replicas.size(), subsetSize));
+            LeafConnection lagging = replicas.get(index).getConnection();
+            if (lagging != null && lagging.isLagging()) {
+                return replicas.stream()
+                        .map(Replica::getConnection)
+                        .filter(connection -> connection != null && connection.getAnnouncement() != null)
+                        .toList();
             }
         }
+        return List.of();
     }
 
     public HedgePolicy getHedgePolicy() {

@@ -50,6 +50,7 @@ final class WarmUpLeaf implements LinkListener {
                         versions.stream()
                                 .map(version -> version.signature().getId())
                                 .collect(Collectors.toSet()),
+                        List.of(),
                         false));
                 root.send(versions.getFirst());
             }

@@ -9,6 +9,7 @@ import io.trimfan.resident.RowShape;
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.transport.ManualScheduler;
+import io.trimfan.transport.StreamPosition;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,17 +23,17 @@ class IndexUpdaterTest {
 
     private final ManualScheduler scheduler = new ManualScheduler();
     private final ResidentIndex index = new ResidentIndex(10, 0);
-    private final IndexUpdater updater = new IndexUpdater(index, scheduler);
+    private final IndexUpdater updater = new IndexUpdater(index, new IndexBatches(), scheduler);
 
     @BeforeEach
     void writeRow() {
         updater.onOrdinalCount(10);
-        updater.onEntries(createBlock(1));
+        updater.onEntries(createBlock(1), 1);
         endBatch(0);
         scheduler.advanceToMillis(1000);
         index.recordWrites(new long[] {ID}, scheduler.getNanoTime());
         scheduler.advanceToMillis(1200);
-        updater.onEntries(createBlock(2));
+        updater.onEntries(createBlock(2), 1);
         endBatch(1100);
     }
 
@@ -46,7 +47,7 @@ class IndexUpdaterTest {
     @ValueSource(ints = {0, 1000})
     void olderRowOfAnotherPublisherDoesNotUndoTheWrite(int batchMillis) {
         scheduler.advanceToMillis(2000);
-        updater.onEntries(createBlock(1));
+        updater.onEntries(createBlock(1), 1);
         assertThat(getRevisionAt(2000 + batchMillis)).isEqualTo(2);
 
         endBatch(900);
@@ -59,10 +60,10 @@ class IndexUpdaterTest {
         scheduler.advanceToMillis(2000);
         IndexBlock block = createBlock(3);
         for (int count = 0; count < IndexUpdater.MAX_PENDING_ENTRY_COUNT; count++) {
-            updater.onEntries(block);
+            updater.onEntries(block, 1);
         }
         assertThat(getRevisionAt(2000)).isEqualTo(2);
-        updater.onEntries(block);
+        updater.onEntries(block, 1);
         assertThat(getRevisionAt(3000)).isEqualTo(NOT_RESIDENT);
 
         endBatch(2900);
@@ -71,7 +72,7 @@ class IndexUpdaterTest {
     }
 
     private void endBatch(long provenMillis) {
-        updater.onBatchEnd(new long[] {MILLISECONDS.toNanos(provenMillis)});
+        updater.onBatchEnd(new long[] {MILLISECONDS.toNanos(provenMillis)}, StreamPosition.NONE);
     }
 
     private long getRevisionAt(long millis) {

@@ -37,7 +37,7 @@ class LeafConnectionTest {
         Signature candidateSignature = Signature.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
         sendRequest(Message.RESIDENT_PROTOCOL_VERSION);
         assertThat(connection.hasResidentRows(candidateSignature, 0)).isFalse();
-        connection.onMessage(new Message.TableStatus(Set.of(candidateSignature.getId()), false), 0);
+        connection.onMessage(new Message.TableStatus(Set.of(candidateSignature.getId()), List.of(), false), 0);
         assertThat(connection.hasResidentRows(candidateSignature, 0)).isTrue();
 
         connection.onMessage(new Message.Rejection(REQUEST_ID, Message.RejectionReason.ROWS_UNAVAILABLE), 0);

@@ -62,7 +62,7 @@ class ReplicaSetTest {
 
         assertThat(countSelections()).containsOnlyKeys("e", "a");
         assertThat(replicas.selectConnection(
-                        connection -> connection.getLeafId().equals("d"), _ -> true, 1, 0))
+                        connection -> connection.getLeafId().equals("d"), _ -> 0, 1, 0))
                 .isSameAs(worker.connections.get("d"));
     }
 
@@ -72,7 +72,7 @@ class ReplicaSetTest {
 
         pausing.onMessage(new Message.PauseNotice(true), 0);
         assertThat(countSelections()).containsOnlyKeys("e", "a");
-        assertThat(replicas.selectConnection(pausing::equals, _ -> true, 1, 0)).isSameAs(pausing);
+        assertThat(replicas.selectConnection(pausing::equals, _ -> 0, 1, 0)).isSameAs(pausing);
 
         pausing.onMessage(new Message.PauseNotice(false), 0);
         assertThat(countSelections()).containsOnlyKeys("d", "e", "a");
@@ -93,7 +93,7 @@ class ReplicaSetTest {
         assertThat(replicas.isCongested()).isFalse();
         worker.links.values().forEach(link -> link.setWritable(false));
 
-        assertThat(replicas.selectConnection(_ -> true, _ -> true, 1, 0)).isNull();
+        assertThat(replicas.selectConnection(_ -> true, _ -> 0, 1, 0)).isNull();
         assertThat(replicas.isCongested()).isTrue();
     }
 
@@ -178,12 +178,12 @@ class ReplicaSetTest {
     void preferredReplicaComesFirstUnlessItIsEjected() {
         LeafConnection preferred = worker.connections.get("d");
         preferred.sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, new RecordingListener());
-        assertThat(replicas.selectConnection(_ -> true, preferred::equals, 1, 0))
+        assertThat(replicas.selectConnection(_ -> true, connection -> preferred.equals(connection) ? 0 : 1, 1, 0))
                 .isSameAs(preferred);
 
         preferred.onMessage(new Message.PauseNotice(true), 0);
 
-        assertThat(replicas.selectConnection(_ -> true, preferred::equals, 1, 0))
+        assertThat(replicas.selectConnection(_ -> true, connection -> preferred.equals(connection) ? 0 : 1, 1, 0))
                 .isNotNull()
                 .isNotSameAs(preferred);
     }
@@ -221,7 +221,7 @@ class ReplicaSetTest {
     private Map<String, Long> countSelections() {
         return new SplittableRandom(1)
                 .longs(1000)
-                .mapToObj(seed -> replicas.selectConnection(_ -> true, _ -> true, seed, nowNanos))
+                .mapToObj(seed -> replicas.selectConnection(_ -> true, _ -> 0, seed, nowNanos))
                 .collect(groupingBy(LeafConnection::getLeafId, counting()));
     }
 }

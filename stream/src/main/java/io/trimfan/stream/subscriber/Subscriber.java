@@ -70,9 +70,9 @@ public final class Subscriber {
     }
 
     /** Does nothing before the consumer has created the connection's request. */
-    public void sendPause(boolean paused) {
+    public void sendByteLimit(long byteLimit) {
         if (session != null && session.subscribed) {
-            session.connection.sendFrame(FrameKind.PAUSE, new WireWriter().writeBoolean(paused));
+            session.connection.sendFrame(FrameKind.BYTE_LIMIT, new WireWriter().writeVarint(byteLimit));
         }
     }
 

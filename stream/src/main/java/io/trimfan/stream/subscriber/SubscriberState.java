@@ -4,6 +4,8 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.Position;
 import io.trimfan.stream.wire.SubscriptionRequest;
+import io.trimfan.transport.StreamPosition;
+import io.trimfan.transport.TablePosition;
 import java.util.BitSet;
 
 /**
@@ -22,6 +24,15 @@ public final class SubscriberState {
 
     public Position getPosition() {
         return position;
+    }
+
+    public StreamPosition getStreamPosition() {
+        return history.toStreamPosition(position.baseBatch());
+    }
+
+    public TablePosition getTablePosition() {
+        return new TablePosition(
+                history.toStreamPosition(position.passBatch()), position.nextOrdinal(), position.baseBatch());
     }
 
     public void setPosition(Position newPosition) {
@@ -55,8 +66,8 @@ public final class SubscriberState {
         history = newHistory;
     }
 
-    public SubscriptionRequest createRequest(SubscriptionRequest.Content content, Signature features, boolean paused) {
+    public SubscriptionRequest createRequest(SubscriptionRequest.Content content, Signature features, long byteLimit) {
         return new SubscriptionRequest(
-                content, features, paused, history.selectLatest().id(), position, forkedOrdinals);
+                content, features, byteLimit, history.selectLatest().id(), position, forkedOrdinals);
     }
 }

@@ -19,14 +19,12 @@ public enum FrameKind {
     PONG(6),
     /** {@link SubscriptionRequest}, at most once per connection. */
     SUBSCRIBE(7),
-    /** 1 to pause a subscription, or 0 to resume it. */
-    PAUSE(8),
+    /** Replaces {@link SubscriptionRequest#byteLimit}. */
+    BYTE_LIMIT(8),
     /** The number of bytes of the subscription's frames that have been consumed since the last acknowledgement. */
     ACKNOWLEDGEMENT(9),
     /** {@link Progress}. */
     PROGRESS(10),
-    /** The estimated bytes that a paused subscription lacks, and those of the changes since the previous such frame. */
-    BACKLOG(11),
     /** See {@link ShapeCodec}. */
     SHAPE(12),
     /** See {@link IndexCodec}. */

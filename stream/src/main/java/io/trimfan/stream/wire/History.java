@@ -1,8 +1,11 @@
 package io.trimfan.stream.wire;
 
+import io.trimfan.transport.StreamPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The latest epochs that led to a table's content, oldest first. Batch numbers continue across epochs, and start at 1. */
 public record History(List<Epoch> epochs) {
@@ -51,6 +54,15 @@ public record History(List<Epoch> epochs) {
             }
         }
         return 0;
+    }
+
+    /** Returns the position of a node that has this history's batches up to {@code lastBatch}. */
+    public StreamPosition toStreamPosition(int lastBatch) {
+        Map<Long, Integer> lastBatchByEpochId = new HashMap<>();
+        for (int index = 0; index < epochs.size(); index++) {
+            lastBatchByEpochId.put(epochs.get(index).id(), Math.min(lastBatch, findLastIncludedBatch(index)));
+        }
+        return new StreamPosition(lastBatchByEpochId);
     }
 
     private int findLastIncludedBatch(int epochIndex) {

@@ -8,11 +8,12 @@ import java.util.List;
  * Starts or continues a subscription.
  *
  * @param features is empty unless {@code content} is {@code ROWS}
+ * @param byteLimit the publisher sends no further block once the connection's blocks have had this many bytes
  * @param epochId the epoch that {@code position} refers to. The publisher closes the connection when it has another.
  * @param forkedOrdinals the ordinals whose content came from batches that this epoch does not include
  */
 public record SubscriptionRequest(
-        Content content, Signature features, boolean paused, long epochId, Position position, BitSet forkedOrdinals) {
+        Content content, Signature features, long byteLimit, long epochId, Position position, BitSet forkedOrdinals) {
     public static final Signature NO_FEATURES = Signature.of(List.of());
 
     /** The names are part of the wire format. */
@@ -26,7 +27,7 @@ public record SubscriptionRequest(
     }
 
     public void writeTo(WireWriter writer) {
-        writer.writeJson(content).writeJson(features).writeBoolean(paused).writeSigned(epochId);
+        writer.writeJson(content).writeJson(features).writeVarint(byteLimit).writeSigned(epochId);
         position.writeTo(writer);
         writer.writeBitSet(forkedOrdinals);
     }
@@ -35,7 +36,7 @@ public record SubscriptionRequest(
         return new SubscriptionRequest(
                 reader.readJson(Content.class),
                 reader.readJson(Signature.class),
-                reader.readBoolean(),
+                reader.readVarint(),
                 reader.readSigned(),
                 Position.readFrom(reader),
                 reader.readBitSet());

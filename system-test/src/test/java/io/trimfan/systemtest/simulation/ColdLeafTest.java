@@ -47,11 +47,9 @@ class ColdLeafTest {
         assertEverySecondIsCompleteWithin(1.1, 3);
     }
 
-    /** The versions start when the backfill is sure to have reached the roots' indexes. */
     @Test
     void simultaneousRolloutsOfANewGroupLoseNoRequest() {
         cluster.store.backfillGroup(cluster.registry.addGroup());
-        cluster.events.advanceMillis(2000);
         forEachModel(this::startCanary);
 
         assertEverySecondIsCompleteWithin(1.3, 3);

@@ -38,8 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResidentByteBoundTest {
     private static final int CANDIDATE_COUNT = 300;
     private static final long TOTAL_MILLIS = 200_000;
-    private static final Set<FrameKind> HEARTBEAT_KINDS =
-            EnumSet.of(FrameKind.PONG, FrameKind.PROGRESS, FrameKind.BACKLOG);
+    private static final Set<FrameKind> HEARTBEAT_KINDS = EnumSet.of(FrameKind.PONG, FrameKind.PROGRESS);
 
     private final ResidentFixture fixture = new ResidentFixture(1, CANDIDATE_COUNT);
     private final CandidateFixture candidates = fixture.candidates;
@@ -367,7 +366,6 @@ class ResidentByteBoundTest {
 
     private static boolean isHeartbeat(Message message) {
         return message instanceof Message.Ping
-                || message instanceof Message.Demand
                 || (message instanceof Message.StreamFrame && HEARTBEAT_KINDS.contains(FrameKind.of(message)));
     }
 }

@@ -244,10 +244,5 @@ final class ResidentFixture {
         public void onBytes(int byteCount) {
             table.onBytes(byteCount);
         }
-
-        @Override
-        public void onBacklog(long byteCount, long changeByteCount) {
-            table.onBacklog(byteCount, changeByteCount);
-        }
     }
 }

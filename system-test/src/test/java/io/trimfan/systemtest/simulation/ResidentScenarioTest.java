@@ -9,6 +9,7 @@ import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
+import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.core.snapshot.Unscored;
 import io.trimfan.core.snapshot.UnscoredReason;
 import io.trimfan.root.engine.ScoringEngine;
@@ -126,7 +127,7 @@ class ResidentScenarioTest {
         fixture.scheduleUpdates(20, 5000);
 
         assertThat(fixture.runCompleteTraffic(5000)).allMatch(ResidentScenarioTest::fetchedNoValues);
-        assertThat(fixture.countUnavailableRows()).isPositive();
+        assertThat(fixture.countUnavailableRows()).isZero();
 
         cluster.events.advanceMillis(5000);
         assertThat(listLeafIds(fixture.runCompleteTraffic(500))).contains("p2-0");
@@ -209,12 +210,49 @@ class ResidentScenarioTest {
     }
 
     @Test
-    void rowsThatNoReplicaHasRestartTheRequestOnce() {
+    void rowsThatNoReplicaHasAreFetchedWithoutARestart() {
         startCluster();
         makeLeavesLag("p2-0", "p2-1");
 
         assertThat(scoreRandomCandidates()).matches(CheckedRequest::isComplete);
-        assertThat(fixture.countValueRestarts()).isOne();
+        assertThat(fixture.countValueRestarts()).isZero();
+    }
+
+    @Test
+    void laggingPartitionMakesRequestsFetchOnlyTheChangedRowsAndSendThemToNoOther() {
+        startCluster();
+        List.of("p2-0", "p2-1").forEach(id -> fixture.isolateFromPublishers(cluster.getLeafProcess(id), 60_000));
+        List<Long> changedIds = candidates.candidateIds.subList(0, CANDIDATE_COUNT / 3);
+        changedIds.forEach(candidates::updateCandidates);
+        cluster.events.advanceMillis(1000);
+        LeafBytes initialBytes = LeafBytes.of(cluster.leaves.get("p0-0"));
+
+        assertThat(fixture.runCompleteTraffic(2000)).allSatisfy(result -> {
+            FetchedRows rows = result.snapshot().candidates();
+            for (int index = 0; index < rows.getCount(); index++) {
+                assertThat(rows.findRowsWithoutValues().get(index))
+                        .isNotEqualTo(changedIds.contains(rows.ids()[index]));
+            }
+        });
+        assertThat(fixture.countUnavailableRows()).isZero();
+        LeafBytes bytes = LeafBytes.of(cluster.leaves.get("p0-0")).subtract(initialBytes);
+        assertThat(bytes.received() / bytes.required()).isLessThan(0.1);
+    }
+
+    /** Their batches arrive at regular intervals, so only a rejection shows that they lag. */
+    @Test
+    void leavesWithADelayedStreamRejectOnlyTheFirstFrames() {
+        startCluster();
+        List.of("p2-0", "p2-1").forEach(id -> cluster.getLeafProcess(id).streamDelayMillis = 700);
+        cluster.events.advanceMillis(8000);
+        fixture.scheduleUpdates(10, 5000);
+
+        List<ScoreResult> results = fixture.runCompleteTraffic(5000);
+
+        assertThat(fixture.countUnavailableRows()).isBetween(1.0, 10.0);
+        assertThat(results)
+                .filteredOn(result -> !ResidentFixture.isResident(result))
+                .hasSizeLessThan(10);
     }
 
     @Test
@@ -223,9 +261,7 @@ class ResidentScenarioTest {
         makeLeavesLag("p2-1");
         cluster.getLeafProcess("p2-0").pauseMillis(5000);
 
-        fixture.runCompleteTraffic(300);
-
-        assertThat(fixture.countValueRestarts()).isPositive();
+        assertThat(fixture.runCompleteTraffic(300)).noneMatch(ResidentFixture::isResident);
     }
 
     /** The first request finds that the leaves lag, and the later ones expect it. */
@@ -311,7 +347,7 @@ class ResidentScenarioTest {
         }
     }
 
-    /** The first fetch waits for the stalled shard, which leaves no time to start again if every replica then turns out to lag. */
+    /** The fetch waits for the stalled shard, which would leave no time to start again. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void stalledShardFailsOnlyItsOwnCandidatesWhenLeavesLackRows(boolean hasTables) {
@@ -331,8 +367,7 @@ class ResidentScenarioTest {
         };
 
         assertThat(fixture.runTraffic(3000)).isNotEmpty().allSatisfy(result -> {
-            assertThat(result.missingPartitions())
-                    .allMatch(missing -> hasTables && missing.partition().equals("p2"));
+            assertThat(result.missingPartitions()).isEmpty();
             assertThat(result.results())
                     .flatExtracting(PartitionResult::unscored)
                     .allMatch(unscored -> result.snapshot().candidates().ids()[unscored.index()] % 2 == 1);
@@ -399,6 +434,19 @@ class ResidentScenarioTest {
         assertThat(fixture.runCompleteTraffic(29_000)).noneMatch(ResidentFixture::isResident);
         fixture.runCompleteTraffic(10_000);
         assertThat(fixture.runCompleteTraffic(5000)).allMatch(ResidentScenarioTest::fetchedNoValues);
+    }
+
+    /** The new publishers assign other ordinals, and minutes of this traffic would not pay for the tables. */
+    @Test
+    void largeTablesLoadAgainAfterAllPublishersHaveRestarted() {
+        ResidentFixture large = new ResidentFixture(1, 20_000);
+        large.startPublishers(
+                feature -> feature.name().equals("tag_ids") || feature.name().endsWith("_count"));
+        large.requestsPerSecond = 10;
+        ResidentFixture.PUBLISHERS.forEach(address -> large.killPublisher(address, 30_000));
+        large.runCompleteTraffic(38_000);
+
+        assertThat(large.runCompleteTraffic(2000)).allMatch(ResidentFixture::isResident);
     }
 
     @ParameterizedTest

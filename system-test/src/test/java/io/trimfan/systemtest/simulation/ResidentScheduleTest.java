@@ -348,17 +348,23 @@ class ResidentScheduleTest {
             fixture.scheduleRepeatedly(250, 6000, this::recordStates);
             fixture.scheduleUpdates(250, 6000);
             fixture.runTraffic(6000);
+            // Frames pay in advance for a backlog of several times the table, at first with 6% of their size.
+            for (int second = 0; second < 60 && isResumptionDue(); second++) {
+                fixture.runTraffic(1000);
+                recordStates();
+            }
 
             assertThat(fixture.listActivePublishers()).hasSize(1);
             assertThat(cluster.roots)
                     .allMatch(root ->
                             root.engine().getIndex().getAgeNanos(root.process().getNanoTime()) < 2e9);
-            // With few spare ordinals, most of the changed rows are still waiting for one.
-            if (cluster.minSpareOrdinalCount == AMPLE_SPARE_COUNT) {
-                assertThat(List.of("p1-0", "p1-1"))
-                        .as("leaves with a paused stream")
-                        .noneMatch(fixture::isStreamPaused);
-            }
+            assertThat(isResumptionDue()).as("a leaf of p1 has a paused stream").isFalse();
+        }
+
+        /** With few spare ordinals, most of the changed rows are still waiting for one. */
+        private boolean isResumptionDue() {
+            return cluster.minSpareOrdinalCount == AMPLE_SPARE_COUNT
+                    && (fixture.isStreamPaused("p1-0") || fixture.isStreamPaused("p1-1"));
         }
 
         private void recordStates() {

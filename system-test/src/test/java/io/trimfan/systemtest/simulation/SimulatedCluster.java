@@ -351,7 +351,7 @@ final class SimulatedCluster implements AutoCloseable {
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         RowStream stream = createStream(process);
-        var _ = stream.subscribeIndex(new IndexUpdater(engine.getIndex(), process));
+        var _ = stream.subscribeIndex(new IndexUpdater(engine.getIndex(), engine.getIndexBatches(), process));
         registry.watchState(process, state -> {
             stream.setPublishers(state.clusterId(), state.publishers());
             engine.updateClusterState(state);

@@ -198,8 +198,9 @@ final class SimulatedLink implements Link {
         long sendNanos = Math.max(
                 events.getNanoTime(),
                 Math.max(process.getReconnectNanos(peer.process), peer.process.getReconnectNanos(process)));
-        lastDeliveryNanos =
-                Math.max(lastDeliveryNanos, sendNanos + latencyNanos + MILLISECONDS.toNanos(process.sendDelayMillis));
+        long delayMillis =
+                process.sendDelayMillis + (process.name.startsWith("publisher") ? peer.process.streamDelayMillis : 0);
+        lastDeliveryNanos = Math.max(lastDeliveryNanos, sendNanos + latencyNanos + MILLISECONDS.toNanos(delayMillis));
         peer.process.runAt(lastDeliveryNanos, action);
     }
 }

@@ -22,6 +22,9 @@ final class SimulatedProcess implements Scheduler {
     final String name;
     final List<SimulatedLink> links = new ArrayList<>();
     long sendDelayMillis;
+
+    /** Delays what publishers send to this process. */
+    long streamDelayMillis;
     /** Delays every scheduled task, as an event loop that is short of CPU does. */
     long timerDelayMillis;
     /** Limits the bandwidth of all that the process sends, unless it is null. */
