@@ -112,8 +112,12 @@ final class LeafWarmUp implements LinkListener {
         ResidentWarmUp resident =
                 expectsRowReuse && signature.readsScope(Scope.CANDIDATE) ? new ResidentWarmUp(signature) : null;
         if (resident != null) {
-            resident.getRequests()
-                    .forEach(request -> frames.add(createRequest(model, true, request.rowCount(), request.payload())));
+            for (ResidentWarmUp.Request request : resident.getRequests()) {
+                // Half of all frames are resident, so that both kinds pass C2's threshold.
+                frames.addAll(Collections.nCopies(
+                        request.rowCount() < 100 ? 11 : 1,
+                        createRequest(model, true, request.rowCount(), request.payload())));
+            }
         }
         frames.add(generateRequest(model, 0, 0));
         // Otherwise the first expired frame would deoptimize every leaf at once, just when they are overloaded.

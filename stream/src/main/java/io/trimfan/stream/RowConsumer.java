@@ -71,6 +71,7 @@ final class RowConsumer implements StreamConsumer {
     /** Ends the calls of the listener, also from within one. */
     void close() {
         closed = true;
+        state.getBatches().freeMemory();
     }
 
     @Override
@@ -117,7 +118,7 @@ final class RowConsumer implements StreamConsumer {
         if (!closed) {
             delivery.run();
         }
-        for (int index = 0; index < header.entryCount(); index++) {
+        for (int index = 0; index < header.entryCount() && !closed; index++) {
             state.recordEntry(ordinals[index], header.lastBatch());
         }
     }

@@ -3,6 +3,7 @@ package io.trimfan.resident.table;
 import static io.trimfan.core.NativeMemory.ALL;
 
 import io.trimfan.core.NativeMemory;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -10,9 +11,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Zeroed native memory at a cache line. A large region is on transparent huge pages, which spare each row a TLB miss. Other
- * threads commit those in ascending order, because a first access can take 5 ms per MB in a virtual machine.
+ * threads commit those in ascending order, because a first access can take 5 ms per MB in a virtual machine. The garbage
+ * collector frees a region that {@link #freeMemory} has not.
  */
-final class MemoryRegion {
+public final class MemoryRegion {
     static final long HUGE_PAGE_SIZE = 2 << 20;
 
     /** Leaves the other cores to the frames of a leaf that loads a table while it serves. */
@@ -25,23 +27,30 @@ final class MemoryRegion {
 
     private final MemorySegment segment;
 
-    /** The start of the mapping, which has one more huge page for alignment; or 0 if the garbage collector frees the memory. */
-    private final long mappingAddress;
+    /** The start of the mapping, which has one more huge page for alignment; or 0 if there is none. */
+    private final AtomicLong mappingAddress = new AtomicLong();
 
     private final AtomicLong nextUncommittedOffset = new AtomicLong();
 
-    MemoryRegion(long size) {
+    @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
+    public MemoryRegion(long size) {
         if (size < HUGE_PAGE_SIZE) {
-            mappingAddress = 0;
             segment = NativeMemory.allocateAligned(size);
             return;
         }
-        mappingAddress = NativeAllocator.mapPages(size + HUGE_PAGE_SIZE);
-        segment = ALL.asSlice(Math.ceilDiv(mappingAddress, HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, size);
+        AtomicLong mapping = mappingAddress;
+        mapping.set(NativeAllocator.mapPages(size + HUGE_PAGE_SIZE));
+        segment = ALL.asSlice(Math.ceilDiv(mapping.get(), HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, size)
+                .reinterpret(Arena.ofAuto(), _ -> unmapOnce(mapping, size));
         NativeAllocator.advisePages(segment.address(), size, NativeAllocator.MADV_HUGEPAGE);
         for (int thread = 0; thread < COMMIT_THREAD_COUNT; thread++) {
             COMMIT_THREADS.execute(this::commitPages);
         }
+    }
+
+    /** Returns a view that must not be accessed after {@link #freeMemory}. */
+    public MemorySegment getSegment() {
+        return segment;
     }
 
     long getAddress() {
@@ -52,10 +61,15 @@ final class MemoryRegion {
         return segment.byteSize();
     }
 
-    void freeMemory() {
-        if (mappingAddress != 0) {
-            nextUncommittedOffset.set(getSize());
-            NativeAllocator.unmapPages(mappingAddress, getSize() + HUGE_PAGE_SIZE);
+    public void freeMemory() {
+        nextUncommittedOffset.set(getSize());
+        unmapOnce(mappingAddress, getSize());
+    }
+
+    private static void unmapOnce(AtomicLong mappingAddress, long size) {
+        long address = mappingAddress.getAndSet(0);
+        if (address != 0) {
+            NativeAllocator.unmapPages(address, size + HUGE_PAGE_SIZE);
         }
     }
 

@@ -2,13 +2,33 @@ package io.trimfan.stream.subscriber;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BatchIndexTest {
+    @Test
+    void largeIndexIsOffTheHeap() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        BatchIndex index = new BatchIndex();
+        // The first mapping loads classes.
+        index.setBatch(1_000_000, 3);
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        index.setBatch(10_000_000, 7);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+        assertThat(index.findNextChange(0, 2)).isEqualTo(1_000_000);
+        assertThat(index.findNextChange(0, 3)).isEqualTo(10_000_000);
+        index.freeMemory();
+        assertThat(index.findNextChange(0, 0)).isEqualTo(BatchIndex.NONE);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 16, 300, 5_000, 1_000_000})
     void searchEqualsALinearScanAfterIncreasesAndDecreases(int ordinalCount) {
