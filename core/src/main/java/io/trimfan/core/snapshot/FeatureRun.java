@@ -1,7 +1,6 @@
 package io.trimfan.core.snapshot;
 
 import io.trimfan.core.catalog.FeatureGroup;
-import io.trimfan.core.column.Column;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupConverter;
@@ -63,18 +62,18 @@ final class FeatureRun {
     private final List<Feature> features;
     private final Scope scope;
     private final String groupName;
-    private final @Nullable Column inlineColumn;
+    private final int inlineIndex;
     private @Nullable Binding lastBinding;
     private @Nullable GroupLayout ownLayout;
     private final Map<GroupLayout, GroupConverter> trimmersBySource = new HashMap<>(0);
 
     FeatureRun(List<Feature> features) {
-        this(features, null);
+        this(features, -1);
     }
 
-    private FeatureRun(List<Feature> features, @Nullable Column inlineColumn) {
+    private FeatureRun(List<Feature> features, int inlineIndex) {
         this.features = features;
-        this.inlineColumn = inlineColumn;
+        this.inlineIndex = inlineIndex;
         scope = features.getFirst().scope();
         groupName = features.getFirst().group();
     }
@@ -111,26 +110,34 @@ final class FeatureRun {
         return trimmersBySource.computeIfAbsent(source, _ -> GroupConverter.of(source, getOwnLayout()));
     }
 
-    /** Returns the values of a run that {@link #splitAtInline} made of an inline feature, or null for any other. */
-    @Nullable
-    Column getInlineColumn() {
-        return inlineColumn;
+    /** Whether {@link #splitAtInline} has made this run of an inline feature. */
+    boolean isInline() {
+        return inlineIndex >= 0;
+    }
+
+    /** Returns an inline feature's index in its {@link InlineSchema}. */
+    int getInlineIndex() {
+        return inlineIndex;
+    }
+
+    boolean readsStoredCandidates() {
+        return scope == Scope.CANDIDATE && !isInline();
     }
 
     /** Splits this run so that each inline feature is a run by itself. */
-    List<FeatureRun> splitAtInline(InlineFeatures inline) {
-        if (!inline.hasScope(scope)) {
+    List<FeatureRun> splitAtInline(InlineSchema schema) {
+        if (!schema.hasScope(scope)) {
             return List.of(this);
         }
         List<FeatureRun> runs = new ArrayList<>();
         int start = 0;
         for (int index = 0; index < features.size(); index++) {
-            Column column = inline.findColumn(features.get(index));
-            if (column != null) {
+            int schemaIndex = schema.indexOf(features.get(index));
+            if (schemaIndex >= 0) {
                 if (start < index) {
                     runs.add(new FeatureRun(features.subList(start, index)));
                 }
-                runs.add(new FeatureRun(List.of(features.get(index)), column));
+                runs.add(new FeatureRun(List.of(features.get(index)), schemaIndex));
                 start = index + 1;
             }
         }

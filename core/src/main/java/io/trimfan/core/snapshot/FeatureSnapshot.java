@@ -39,16 +39,9 @@ public record FeatureSnapshot(
         return new FeatureSnapshot(user, candidates.withFailures(indexes), inline, coldStart);
     }
 
-    /** Returns the size of the stored and cold-start rows that a candidate's values can come from. */
-    public int getCandidateSize(int index) {
-        Row stored = candidates.rows()[index];
-        return (stored == null ? 0 : stored.getByteSize())
-                + coldStart.getRow(Scope.CANDIDATE).getByteSize();
-    }
-
-    /** Estimates the size of the rows as stored, which is close to that of an untrimmed payload, from a sample. */
+    /** Returns the size of the rows as stored, which is close to that of an untrimmed payload. */
     public long estimateStoredBytes() {
-        return user.estimateByteSize() + candidates.estimateByteSize();
+        return user.sumByteSizes() + candidates.sumByteSizes();
     }
 
     /** Returns a copy of the values of all four scopes that a model sees for one candidate. */

@@ -12,18 +12,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcome of fetching entities of one scope. It owns its arguments, which nobody modifies afterwards.
  *
- * @param rows a row for each ID; null if the fetch failed or the store has no such entity
+ * @param rows a row for each ID; null if the fetch failed or the store has no such entity. A row without values
+ *     gives only the shape, and many indexes share it.
+ * @param revisions of each row, or 0
+ * @param byteSizes the stored size of each row, or 0
  * @param failedIndexes the indexes for which the store gave no answer. A row at such an index is an earlier copy, and
  *     the groups that it lacks may have been written since.
  * @param deletedIndexes the indexes for which the store answered with a deletion that it remembers. None has a row.
  */
 @SuppressWarnings("ArrayRecordComponent") // Lists would box every ID; instances are never compared.
-public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes, BitSet deletedIndexes) {
-    private static final int SAMPLE_ROW_COUNT = 32;
+public record FetchedRows(
+        long[] ids,
+        @Nullable Row[] rows,
+        long[] revisions,
+        int[] byteSizes,
+        BitSet failedIndexes,
+        BitSet deletedIndexes) {
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     public FetchedRows {
         checkArgument(ids.length == rows.length, "%s ids require as many rows, got %s", ids.length, rows.length);
+    }
+
+    /** Takes the revisions and sizes from {@code rows}. */
+    public FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes, BitSet deletedIndexes) {
+        this(ids, rows, new long[rows.length], new int[rows.length], failedIndexes, deletedIndexes);
+        for (int index = 0; index < rows.length; index++) {
+            Row row = rows[index];
+            if (row != null) {
+                revisions[index] = row.getRevision();
+                byteSizes[index] = row.getByteSize();
+            }
+        }
     }
 
     public FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes) {
@@ -51,8 +71,15 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
 
     /** Returns the revision of a stored row, or 0 if there is none. */
     public long getRevision(int index) {
-        Row row = rows[index];
-        return row == null ? 0 : row.getRevision();
+        return revisions[index];
+    }
+
+    public long sumByteSizes() {
+        long sum = 0;
+        for (int byteSize : byteSizes) {
+            sum += byteSize;
+        }
+        return sum;
     }
 
     /** Whether the entity at {@code index} has no row, or one with its values. */
@@ -77,11 +104,12 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
         return indexes;
     }
 
-    /** Returns a copy in which every occurrence of an ID has the outcome of its first. A write may have come between them. */
+    /** Returns these rows, except that every occurrence of an ID has the outcome of its first. A write may have come between them. */
     public FetchedRows unifyDuplicates() {
-        @Nullable Row[] unifiedRows = rows.clone();
-        BitSet unifiedFailures = (BitSet) failedIndexes.clone();
-        BitSet unifiedDeletions = (BitSet) deletedIndexes.clone();
+        if (ids.length < 2) {
+            return this;
+        }
+        Builder unified = toBuilder();
         // An open-addressing table of each ID's first index plus one, because a HashMap would box every ID.
         int[] table = new int[4 * Integer.highestOneBit(ids.length)];
         int mask = table.length - 1;
@@ -93,26 +121,23 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
             if (table[slot] == 0) {
                 table[slot] = index + 1;
             } else {
-                unifiedRows[index] = rows[table[slot] - 1];
-                unifiedFailures.set(index, failedIndexes.get(table[slot] - 1));
-                unifiedDeletions.set(index, deletedIndexes.get(table[slot] - 1));
+                unified.copyOutcome(this, table[slot] - 1, index);
             }
         }
-        return new FetchedRows(ids, unifiedRows, unifiedFailures, unifiedDeletions);
+        return unified.build();
     }
 
     /** Returns a copy in which the fetch has failed for every occurrence of the IDs at {@code indexes}. */
     FetchedRows withFailures(BitSet indexes) {
         Set<Long> failedIds = indexes.stream().mapToObj(index -> ids[index]).collect(Collectors.toSet());
-        @Nullable Row[] keptRows = rows.clone();
-        BitSet failures = (BitSet) failedIndexes.clone();
+        FetchedRows failure = ofFailure(0);
+        Builder kept = toBuilder();
         for (int index = 0; index < ids.length; index++) {
             if (failedIds.contains(ids[index])) {
-                keptRows[index] = null;
-                failures.set(index);
+                kept.copyOutcome(failure, 0, index);
             }
         }
-        return new FetchedRows(ids, keptRows, failures, deletedIndexes);
+        return kept.build();
     }
 
     /** Returns a copy whose rows share no memory with these. */
@@ -126,17 +151,13 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
                 copies[index] = row.viewSameShape(row.getRevision(), row.getValueRevision(), bytes, 0, bytes.length);
             }
         }
-        return new FetchedRows(ids, copies, failedIndexes, deletedIndexes);
+        return new FetchedRows(ids, copies, revisions, byteSizes, failedIndexes, deletedIndexes);
     }
 
-    long estimateByteSize() {
-        int sampleCount = Math.min(rows.length, SAMPLE_ROW_COUNT);
-        long sampleSize = 0;
-        for (int index = 0; index < sampleCount; index++) {
-            Row row = rows[(2 * index + 1) * rows.length / (2 * sampleCount)];
-            sampleSize += row == null ? 0 : row.getByteSize();
-        }
-        return sampleCount == 0 ? 0 : sampleSize * rows.length / sampleCount;
+    public Builder toBuilder() {
+        return new Builder(new FetchedRows(
+                ids, rows.clone(), revisions.clone(), byteSizes.clone(), (BitSet) failedIndexes.clone(), (BitSet)
+                        deletedIndexes.clone()));
     }
 
     UnscoredReason getAbsenceReason(int index) {
@@ -144,5 +165,26 @@ public record FetchedRows(long[] ids, @Nullable Row[] rows, BitSet failedIndexes
             return UnscoredReason.FETCH_FAILED;
         }
         return rows[index] != null ? UnscoredReason.GROUP_NOT_WRITTEN : UnscoredReason.ENTITY_NOT_FOUND;
+    }
+
+    /** Replaces some outcomes in a copy. It must not be used after {@link #build}. */
+    public static final class Builder {
+        private final FetchedRows copy;
+
+        private Builder(FetchedRows copy) {
+            this.copy = copy;
+        }
+
+        public void copyOutcome(FetchedRows source, int sourceIndex, int index) {
+            copy.rows[index] = source.rows[sourceIndex];
+            copy.revisions[index] = source.revisions[sourceIndex];
+            copy.byteSizes[index] = source.byteSizes[sourceIndex];
+            copy.failedIndexes.set(index, source.failedIndexes.get(sourceIndex));
+            copy.deletedIndexes.set(index, source.deletedIndexes.get(sourceIndex));
+        }
+
+        public FetchedRows build() {
+            return copy;
+        }
     }
 }

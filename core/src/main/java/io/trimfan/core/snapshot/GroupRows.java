@@ -89,8 +89,12 @@ final class GroupRows {
         return entities.length == arrays.length ? rows : rows.selectRows(entities);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Resident rows share one instance per shape.
     private static boolean hasShape(@Nullable Row row, Row example, String groupName) {
-        return row != null && row.hasSameShape(example) && !row.getStaleGroups().contains(groupName);
+        return row == example
+                || (row != null
+                        && row.hasSameShape(example)
+                        && !row.getStaleGroups().contains(groupName));
     }
 
     private void locateGroups() {

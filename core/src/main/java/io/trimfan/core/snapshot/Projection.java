@@ -6,7 +6,6 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.ColumnRun;
 import io.trimfan.core.column.PayloadColumns;
 import io.trimfan.core.column.PresenceCount;
-import io.trimfan.core.feature.Scope;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ public final class Projection {
     private final SnapshotIndex index;
     private final ProjectionPlan plan;
     private final BooleanSupplier isLatest;
-    private final List<FeatureRun> runs;
+    private final ProjectionPlan.Split split;
     private final List<Unscored> unscored;
     private final Selection selection;
 
@@ -31,8 +30,8 @@ public final class Projection {
         this.index = index;
         this.plan = plan;
         this.isLatest = isLatest;
-        runs = plan.splitAtInline(index.getSnapshot().inline());
-        unscored = index.findUnscored(runs);
+        split = plan.splitAtInline(index.getSchema());
+        unscored = index.findUnscored(split.storedRuns());
         selection = index.getSelection(unscored);
     }
 
@@ -41,7 +40,7 @@ public final class Projection {
     }
 
     public Signature getSignature() {
-        return plan.signature();
+        return plan.signature;
     }
 
     public int getRowCount() {
@@ -75,29 +74,12 @@ public final class Projection {
 
     /** Returns the payload of the same rows without the stored candidate features, which needs no transposition. */
     public PayloadColumns getRequestPayload() {
-        List<FeatureRun> otherRuns = new ArrayList<>(runs);
-        otherRuns.removeIf(Projection::isStoredCandidateRun);
-        return loadColumns(
-                otherRuns,
-                getSnapshot().inline().hasScope(Scope.CANDIDATE)
-                        ? PresenceCount.of(otherRuns.stream()
-                                .flatMap(run -> run.getFeatures().stream())
-                                .toList())
-                        : plan.nonCandidatePresenceCount());
+        return loadColumns(split.requestRuns(), split.requestPresenceCount());
     }
 
     /** Whether the payload has rows, and a candidate feature that the caller has not replaced with an inline value. */
     public boolean readsStoredCandidates() {
-        for (FeatureRun run : runs) {
-            if (isStoredCandidateRun(run)) {
-                return getRowCount() > 0;
-            }
-        }
-        return false;
-    }
-
-    private static boolean isStoredCandidateRun(FeatureRun run) {
-        return run.getScope() == Scope.CANDIDATE && run.getInlineColumn() == null;
+        return split.requestRuns().size() < split.runs().size() && getRowCount() > 0;
     }
 
     /** Whether {@code other} has the same candidates of the same snapshot. */
@@ -108,7 +90,7 @@ public final class Projection {
     private PayloadColumns getPayload() {
         checkLatest();
         if (payload == null) {
-            payload = loadColumns(runs, plan.presenceCount());
+            payload = loadColumns(split.runs(), plan.presenceCount);
         }
         return payload;
     }
@@ -117,7 +99,9 @@ public final class Projection {
         checkLatest();
         List<ColumnRun> columnRuns = new ArrayList<>(featureRuns.size());
         if (getRowCount() > 0) {
-            featureRuns.forEach(run -> columnRuns.add(index.getColumns(run, selection)));
+            for (FeatureRun run : featureRuns) {
+                columnRuns.add(index.getColumns(run, selection));
+            }
         }
         return new PayloadColumns(presenceCount.countBits(getRowCount()), columnRuns);
     }

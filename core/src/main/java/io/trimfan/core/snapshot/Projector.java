@@ -1,7 +1,10 @@
 package io.trimfan.core.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import io.trimfan.core.LruCache;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.column.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +15,18 @@ import org.jspecify.annotations.Nullable;
 public final class Projector {
     private static final int MAX_PLAN_COUNT = 512;
 
-    private final LruCache<Signature, ProjectionPlan> plans = new LruCache<>(MAX_PLAN_COUNT, ProjectionPlan::of);
+    private final LruCache<Signature, ProjectionPlan> plans = new LruCache<>(MAX_PLAN_COUNT, ProjectionPlan::new);
     private final ColumnCache columnCache = new ColumnCache();
     private @Nullable SnapshotIndex index;
     private @Nullable Projection latestProjection;
+    private InlineSchema schema = new InlineSchema(InlineFeatures.NONE);
     private long projectionCount;
 
     /** Returns a projection whose payload can be measured and written until a call with other arguments. */
     public Projection project(FeatureSnapshot snapshot, Signature signature) {
         if (index == null || !isLatest(snapshot)) {
             columnCache.invalidateColumns();
-            index = new SnapshotIndex(snapshot, columnCache);
+            index = indexSnapshot(snapshot);
         } else if (latestProjection != null && latestProjection.getSignature().equals(signature)) {
             return latestProjection;
         }
@@ -38,6 +42,15 @@ public final class Projector {
             latestProjection = null;
             columnCache.invalidateColumns();
         }
+    }
+
+    private SnapshotIndex indexSnapshot(FeatureSnapshot snapshot) {
+        Column[] inlineColumns = schema.bindColumns(snapshot.inline());
+        if (inlineColumns == null) {
+            schema = new InlineSchema(snapshot.inline());
+            inlineColumns = requireNonNull(schema.bindColumns(snapshot.inline()));
+        }
+        return new SnapshotIndex(snapshot, schema, inlineColumns, columnCache);
     }
 
     @SuppressWarnings("ReferenceEquality") // One request has one snapshot object; comparing content would be slow.

@@ -21,9 +21,9 @@ final class Selection {
         this.index = index;
         this.excludedCandidates = excludedCandidates;
         candidateByRow = new int[candidateCount - excludedCandidates.cardinality()];
-        int row = 0;
-        for (int candidate = 0; candidate < candidateCount; candidate++) {
-            if (!excludedCandidates.get(candidate)) {
+        for (int row = 0, candidate = 0; row < candidateByRow.length; candidate++) {
+            int excluded = excludedCandidates.nextSetBit(candidate);
+            for (int end = excluded < 0 ? candidateCount : excluded; candidate < end; candidate++) {
                 candidateByRow[row++] = candidate;
             }
         }

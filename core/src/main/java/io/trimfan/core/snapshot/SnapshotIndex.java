@@ -21,11 +21,15 @@ final class SnapshotIndex {
     private record GroupKey(Scope scope, String name) {}
 
     private final FeatureSnapshot snapshot;
+    private final InlineSchema schema;
+    private final Column[] inlineColumns;
     private final ColumnCache columnCache;
     private final Map<GroupKey, GroupRows> groups = new HashMap<>();
     private final Map<BitSet, Selection> selections = new HashMap<>();
 
-    SnapshotIndex(FeatureSnapshot snapshot, ColumnCache columnCache) {
+    SnapshotIndex(FeatureSnapshot snapshot, InlineSchema schema, Column[] inlineColumns, ColumnCache columnCache) {
+        this.schema = schema;
+        this.inlineColumns = inlineColumns;
         this.snapshot = snapshot;
         this.columnCache = columnCache;
     }
@@ -34,21 +38,24 @@ final class SnapshotIndex {
         return snapshot;
     }
 
-    /** Returns, in ascending order, the deleted candidates and those for which a feature of {@code runs} is absent. */
-    List<Unscored> findUnscored(List<FeatureRun> runs) {
+    InlineSchema getSchema() {
+        return schema;
+    }
+
+    /** Returns, in ascending order, the deleted candidates and those for which a feature of {@code storedRuns} is absent. */
+    List<Unscored> findUnscored(List<FeatureRun> storedRuns) {
         Absences absences = new Absences();
         absences.addCandidates(snapshot.candidates().deletedIndexes(), _ -> UnscoredReason.ENTITY_DELETED, null);
-        for (FeatureRun run : runs) {
-            Feature first = run.getFeatures().getFirst();
-            if (run.getInlineColumn() != null) {
-                continue;
-            }
+        for (FeatureRun run : storedRuns) {
             if (!run.getScope().isStored()) {
-                absences.addAllCandidates(UnscoredReason.FEATURE_NOT_SUPPLIED, first);
+                absences.addAllCandidates(
+                        UnscoredReason.FEATURE_NOT_SUPPLIED, run.getFeatures().getFirst());
                 continue;
             }
             GroupRows rows = getGroupRows(run);
-            absences.addEntities(rows.getAbsentEntities(), first);
+            if (!rows.getAbsentEntities().isEmpty()) {
+                absences.addEntities(rows.getAbsentEntities(), run.getFeatures().getFirst());
+            }
             rows.findOmissions(run, absences::addEntities);
         }
         absences.unscored.sort(Comparator.comparingInt(Unscored::index));
@@ -64,9 +71,8 @@ final class SnapshotIndex {
 
     /** Returns the columns of a run that is present for every candidate of the non-empty {@code selection}. */
     ColumnRun getColumns(FeatureRun run, Selection selection) {
-        Column inline = run.getInlineColumn();
-        if (inline != null) {
-            return selection.selectRows(inline);
+        if (run.isInline()) {
+            return selection.selectRows(inlineColumns[run.getInlineIndex()]);
         }
         boolean user = run.getScope() == Scope.USER;
         PackedRows rows = getGroupRows(run).selectRows(user ? FIRST_INDEX : selection.candidateByRow, run);

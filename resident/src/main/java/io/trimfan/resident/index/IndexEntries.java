@@ -1,5 +1,6 @@
 package io.trimfan.resident.index;
 
+import io.trimfan.core.Prefetch;
 import io.trimfan.resident.IndexBlock;
 import java.util.Arrays;
 
@@ -65,18 +66,30 @@ final class IndexEntries {
         return getWord(ordinal, 1);
     }
 
-    int getShapeIndex(int ordinal) {
-        return (int) getWord(ordinal, 2) & (MAX_SHAPE_COUNT - 1);
+    /** Loads the entries into the CPU cache. It skips negative ordinals. */
+    void prefetchEntries(int[] ordinals) {
+        long[][] currentChunks = chunks;
+        long sum = 0;
+        for (int ordinal : ordinals) {
+            if (ordinal >= 0) {
+                long[] chunk = currentChunks[ordinal >>> CHUNK_SHIFT];
+                int offset = (ordinal & CHUNK_MASK) * WORD_COUNT;
+                sum += chunk[offset] + chunk[offset + WORD_COUNT - 1];
+            }
+        }
+        Prefetch.consumeSum(sum);
     }
 
     int getSize(int ordinal) {
         return (int) (Float.float16ToFloat((short) (getWord(ordinal, 2) >>> Short.SIZE)) * SIZE_UNIT);
     }
 
-    /** Whether the row is not marked as written, and none of its groups can have expired. */
-    boolean isUsable(int ordinal, long nowNanos) {
+    /** Returns -1 if the row is marked as written, or one of its groups may have expired. */
+    int findUsableShapeIndex(int ordinal, long nowNanos) {
         long bits = getWord(ordinal, 2);
-        return (bits & WRITTEN_BIT) == 0 && toExpiryUnits(nowNanos) < bits >>> Integer.SIZE;
+        return (bits & WRITTEN_BIT) == 0 && toExpiryUnits(nowNanos) < bits >>> Integer.SIZE
+                ? (int) bits & (MAX_SHAPE_COUNT - 1)
+                : -1;
     }
 
     private long toExpiryUnits(long nanos) {

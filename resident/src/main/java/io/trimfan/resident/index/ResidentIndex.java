@@ -6,9 +6,11 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
+import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowShape;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,23 +123,16 @@ public final class ResidentIndex {
         if (!isLoaded() || ids.length > ResidentFormat.MAX_ROW_COUNT) {
             return ResidentRows.NONE;
         }
-        int[] ordinals = new int[ids.length];
-        @Nullable Row[] rows = new Row[ids.length];
         long stamp = lock.readLock();
         try {
-            ordinalById.findOrdinals(ids, ordinals);
-            long[] shardNanos = provenNanos;
-            boolean hasStaleShard = !isUsableProof(findOldestNanos(shardNanos), nowNanos);
-            for (int index = 0; index < ids.length; index++) {
-                if (ordinals[index] != OrdinalMap.ABSENT
-                        && !(hasStaleShard && !isUsableProof(getProvenNanos(shardNanos, ids[index]), nowNanos))) {
-                    rows[index] = findRow(ordinals[index], signatures, nowNanos);
-                }
-            }
+            // Each of the two steps overlaps its cache misses. See journal/root-request-path.md.
+            int[] ordinals = ordinalById.guessOrdinals(ids);
+            entries.prefetchEntries(ordinals);
+            dropStaleShards(ids, ordinals, nowNanos);
+            return readRows(ids, ordinals, signatures, nowNanos);
         } finally {
             lock.unlockRead(stamp);
         }
-        return new ResidentRows(ids, ordinals, rows, signatures);
     }
 
     /** Whether a whole batch has been applied. */
@@ -155,12 +150,43 @@ public final class ResidentIndex {
         return ordinalById.getSize();
     }
 
-    private @Nullable Row findRow(int ordinal, List<Signature> signatures, long nowNanos) {
-        Row template = entries.isUsable(ordinal, nowNanos)
-                ? shapes.findTemplate(entries.getShapeIndex(ordinal), signatures)
-                : null;
-        long revision = entries.getRevision(ordinal);
-        return template == null ? null : template.viewSameShape(revision, revision, null, 0, entries.getSize(ordinal));
+    private void dropStaleShards(long[] ids, int[] ordinals, long nowNanos) {
+        long[] shardNanos = provenNanos;
+        if (!isUsableProof(findOldestNanos(shardNanos), nowNanos)) {
+            for (int index = 0; index < ids.length; index++) {
+                if (!isUsableProof(getProvenNanos(shardNanos, ids[index]), nowNanos)) {
+                    ordinals[index] = OrdinalMap.ABSENT;
+                }
+            }
+        }
+    }
+
+    /** Corrects the guesses in {@code ordinals}, and takes ownership of that array. */
+    private ResidentRows readRows(long[] ids, int[] ordinals, List<Signature> signatures, long nowNanos) {
+        @Nullable Row[] templates = new Row[ids.length];
+        long[] revisions = new long[ids.length];
+        int[] sizes = new int[ids.length];
+        int latestShapeIndex = -1;
+        Row template = null;
+        for (int index = 0; index < ids.length; index++) {
+            int ordinal = ordinals[index];
+            if (ordinal != OrdinalMap.ABSENT && entries.getId(ordinal) != ids[index]) {
+                ordinal = ordinalById.findOrdinal(ids[index]);
+            }
+            int shapeIndex = ordinal == OrdinalMap.ABSENT ? -1 : entries.findUsableShapeIndex(ordinal, nowNanos);
+            if (shapeIndex != latestShapeIndex) {
+                latestShapeIndex = shapeIndex;
+                template = shapeIndex < 0 ? null : shapes.findTemplate(shapeIndex, signatures);
+            }
+            ordinals[index] = template == null ? ResidentFormat.INLINE : ordinal;
+            if (template != null) {
+                templates[index] = template;
+                revisions[index] = entries.getRevision(ordinal);
+                sizes[index] = entries.getSize(ordinal);
+            }
+        }
+        return new ResidentRows(
+                new FetchedRows(ids, templates, revisions, sizes, new BitSet(0), new BitSet(0)), ordinals, signatures);
     }
 
     private void applyEntry(IndexBlock block, int index) {

@@ -79,6 +79,26 @@ class ResidentIndexTest {
         }
     }
 
+    /** With this many rows, dozens of lookups first find another ID that has the same tag. */
+    @Test
+    void idsWithEqualTagsAreDistinguished() {
+        int rowCount = 390_000;
+        index = createIndex(rowCount);
+        index.reserveOrdinals(rowCount);
+        IntStream.range(0, rowCount).forEach(ordinal -> putRow(ordinal, ordinal, 1, SHAPE, IndexBlock.NEVER));
+        index.applyProofs(new long[] {START_NANOS});
+
+        for (int firstId = 0; firstId < 2 * rowCount; firstId += 1_000) {
+            long[] ids = LongStream.range(firstId, firstId + 1_000).toArray();
+            ResidentRows rows = index.lookUpRows(ids, SIGNATURES, START_NANOS);
+
+            assertThat(IntStream.range(0, ids.length).map(rows::getOrdinal).toArray())
+                    .isEqualTo(LongStream.of(ids)
+                            .mapToInt(id -> id < rowCount ? (int) id : ResidentFormat.INLINE)
+                            .toArray());
+        }
+    }
+
     @Test
     void rowIsUsedOnlyWhileItsShardHasARecentProof() {
         long[] ids = IntStream.range(0, 2)
@@ -192,7 +212,7 @@ class ResidentIndexTest {
         assertThat(indexed.retainRevisions(candidates).listOtherIds()).containsExactly(1, 2);
         assertThat(candidates.failedIndexes().isEmpty()).isTrue();
         assertThat(candidates.findRowsWithoutValues().stream()).containsExactly(3);
-        assertThat(candidates.rows()[3].getByteSize()).isCloseTo(1_400, withinPercentage(1));
+        assertThat(candidates.byteSizes()[3]).isCloseTo(1_400, withinPercentage(1));
     }
 
     private static ResidentIndex createIndex(int maxOrdinalCount) {

@@ -4,14 +4,12 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
 import io.trimfan.root.scoring.RecentRowSize;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the rows and scores of the requests in progress. The size of a row is known only after its fetch, so a request
@@ -68,7 +66,7 @@ final class RowMemory {
             int partitionCount) {
         long[] rowSizes = IntStream.range(0, sample.getCount())
                 .filter(index -> !sample.failedIndexes().get(index))
-                .mapToLong(index -> getByteSize(sample.rows()[index]))
+                .mapToLong(index -> sample.byteSizes()[index])
                 .sorted()
                 .toArray();
         if (rowSizes.length > 0) {
@@ -87,12 +85,12 @@ final class RowMemory {
             FetchedRows user,
             FetchedRows candidates,
             int partitionCount) {
-        long candidateBytes = sumBytes(candidates);
+        long candidateBytes = candidates.sumByteSizes();
         long meanRowBytes = candidateBytes / Math.max(1, candidates.getCount());
         rowSize.recordRequest(meanRowBytes, candidates.getCount());
         lastRowBytes = meanRowBytes;
         maxRowBytes.accumulateAndGet(meanRowBytes, Math::max);
-        long byteCount = computeBytes(sumBytes(user) + candidateBytes, candidates.getCount(), partitionCount);
+        long byteCount = computeBytes(user.sumByteSizes() + candidateBytes, candidates.getCount(), partitionCount);
         if (byteCount > budget.getCapacity()) {
             throw new TrimfanException(
                     Code.TOO_LARGE,
@@ -135,17 +133,5 @@ final class RowMemory {
         return rowBytes
                 + 2 * Math.max(0, rowBytes - WORKER_BUFFER_BYTES)
                 + (long) Float.BYTES * candidateCount * partitionCount;
-    }
-
-    private static long sumBytes(FetchedRows rows) {
-        long byteCount = 0;
-        for (Row row : rows.rows()) {
-            byteCount += getByteSize(row);
-        }
-        return byteCount;
-    }
-
-    private static int getByteSize(@Nullable Row row) {
-        return row == null ? 0 : row.getByteSize();
     }
 }

@@ -72,7 +72,7 @@ final class ResidentOracle {
                 boolean hasFailed = rows.failedIndexes().get(index);
                 Row row = rows.rows()[index];
                 if (row != null || !hasFailed) {
-                    checkRevision(ids[index], row, minStateIndexes[index], requestNanos);
+                    checkRevision(ids[index], row, rows.getRevision(index), minStateIndexes[index], requestNanos);
                 }
                 for (String group : readGroups) {
                     if (!hasFailed && lacksGroup(row, group)) {
@@ -119,8 +119,7 @@ final class ResidentOracle {
                 .forEach(feature -> heldNanos.put(leafId, feature.name(), cluster.events.getNanoTime()));
     }
 
-    private void checkRevision(long id, Row row, int minStateIndex, long requestNanos) {
-        long revision = getRevision(row);
+    private void checkRevision(long id, Row row, long revision, int minStateIndex, long requestNanos) {
         List<CandidateState> states = cluster.store.getCandidateStates(id);
         int index = states.size() - 1;
         while (index >= 0 && getRevision(states.get(index).row()) != revision) {
