@@ -60,7 +60,6 @@ public final class LoadedModel {
     static LoadedModel importArtifact(ModelArtifact artifact, @Nullable String digest) {
         Model model = ModelImporter.importModel(
                 artifact.content(), Catalog.of(artifact.signature().getFeatures()), artifact.importOptions());
-        ModelImporter.checkServable(model);
         if (!model.getSignature().equals(artifact.signature())) {
             throw new TrimfanException(
                     Code.DATA_LOSS,

@@ -57,6 +57,8 @@ class LeafSessionTest {
             TestModels.createVersion("v2", "likes", 2),
             "v3",
             TestModels.createVersion("v3", "views", 3),
+            "heads",
+            TestModels.createVersionWithTwoOutputs("heads"),
             "all",
             TestModels.createVersionOfEveryFeature("all"));
     private static final Signature LIKES = VERSIONS.get("v1").getSignature();
@@ -91,6 +93,29 @@ class LeafSessionTest {
                         new Message.Welcome(Message.MAX_PROTOCOL_VERSION, IDENTITY),
                         models.getState().desiredState(),
                         VERSIONS.get("v1").getAnnouncement());
+    }
+
+    @Test
+    void replyNamesSeveralOutputs() {
+        completeHandshake(Message.OUTPUTS_PROTOCOL_VERSION);
+        startCanary("heads");
+
+        assertThat(sendRequest(LIKES, Message.ANY_VERSION, 3)).isInstanceOfSatisfying(ScoreReply.class, reply -> {
+            assertThat(reply.outputNames()).containsExactly("once", "twice");
+            assertThat(reply.scores()).containsExactly(3, 6);
+        });
+    }
+
+    @Test
+    void versionWithSeveralOutputsIsWithdrawnFromAnEarlierRoot() {
+        completeHandshake(Message.OUTPUTS_PROTOCOL_VERSION - 1);
+        startCanary("heads");
+
+        assertThat(link.getMessages())
+                .contains(new Message.Withdrawal())
+                .doesNotContain(VERSIONS.get("heads").getAnnouncement());
+        assertThat(sendRequest(LIKES, Message.ANY_VERSION, 3))
+                .isEqualTo(new Message.Rejection(REQUEST_ID, Message.RejectionReason.NOT_SERVING));
     }
 
     @ParameterizedTest

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares imported models with the scores of XGBoost and LightGBM themselves. */
 @ParameterizedClass
-@MethodSource("io.trimfan.model.testing.ModelFixture#listImportableFixtures")
+@MethodSource("io.trimfan.model.testing.ModelFixture#listSupportedFixtures")
 class ModelFixtureTest {
     private final ModelFixture fixture;
     private final Model model;

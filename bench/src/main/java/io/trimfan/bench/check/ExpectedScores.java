@@ -20,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** What each given model version must return for one request, at the row revisions that its response names. */
 final class ExpectedScores {
     private static final class Expectation {
-        final float[] scores;
-        float prefix;
+        final float[][] scoresByOutput;
+        final float[] prefixes;
         long requiredBits;
 
-        Expectation(int candidateCount) {
-            scores = new float[candidateCount];
+        Expectation(int outputCount, int candidateCount) {
+            scoresByOutput = new float[outputCount][candidateCount];
+            prefixes = new float[outputCount];
         }
     }
 
@@ -53,7 +54,8 @@ final class ExpectedScores {
         this.candidateRows = candidateRows;
         this.block = block;
         absentRowsByGroup = new BitSet[layout.getGroups().size()];
-        expectations = Maps.toMap(models, _ -> new Expectation(candidateRows.size()));
+        expectations =
+                Maps.toMap(models, model -> new Expectation(model.getScorers().size(), candidateRows.size()));
 
         Set<Integer> readGroups = models.stream()
                 .flatMap(model -> model.getGroups().stream())
@@ -64,7 +66,9 @@ final class ExpectedScores {
                 .toList();
         loadRows(groups, false, 0, 1);
         expectations.forEach((model, expectation) -> {
-            expectation.prefix = model.getScorer().computePrefix(block);
+            for (int output = 0; output < expectation.prefixes.length; output++) {
+                expectation.prefixes[output] = model.getScorers().get(output).computePrefix(block);
+            }
             expectation.requiredBits = countRequiredBits(model, false, new BitSet());
         });
         for (int first = 0; first < candidateRows.size(); first += RowBlock.MAX_ROW_COUNT) {
@@ -72,9 +76,9 @@ final class ExpectedScores {
         }
     }
 
-    /** Returns one score per candidate, which is NaN if a feature that the model reads is absent. Not a copy. */
-    float[] getScores(ReferenceModel model) {
-        return requireNonNull(expectations.get(model)).scores;
+    /** Returns one score per output and candidate, which is NaN if a feature that the model reads is absent. Not a copy. */
+    float[][] getScores(ReferenceModel model) {
+        return requireNonNull(expectations.get(model)).scoresByOutput;
     }
 
     /** Returns the required bytes of the user, the context and the candidates that {@code model} can score. */
@@ -100,10 +104,16 @@ final class ExpectedScores {
                     unscorableRows.set(0, rowCount);
                 }
             }
-            Arrays.fill(sums, expectation.prefix);
-            model.getScorer().addTerms(block, sums);
+            for (int output = 0; output < expectation.prefixes.length; output++) {
+                Arrays.fill(sums, expectation.prefixes[output]);
+                model.getScorers().get(output).addTerms(block, sums);
+                for (int row = 0; row < rowCount; row++) {
+                    expectation.scoresByOutput[output][firstIndex + row] =
+                            unscorableRows.get(row) ? Float.NaN : sums[row];
+                }
+            }
             for (int row = 0; row < rowCount; row++) {
-                expectation.scores[firstIndex + row] = unscorableRows.get(row) ? Float.NaN : sums[row];
+                model.applyLink(expectation.scoresByOutput, firstIndex + row);
             }
             expectation.requiredBits += countRequiredBits(model, true, unscorableRows);
         });

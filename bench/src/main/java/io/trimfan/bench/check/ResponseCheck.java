@@ -3,8 +3,10 @@ package io.trimfan.bench.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.FormatMethod;
 import io.trimfan.api.v1.MissingPartition;
+import io.trimfan.api.v1.Output;
 import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.UnscoredCandidate;
@@ -230,10 +232,20 @@ final class ResponseCheck {
         return model;
     }
 
-    private void checkScores(Answer answer, float[] expected) {
+    private void checkScores(Answer answer, float[][] expectedByOutput) {
         PartitionResult result = answer.result();
+        List<String> outputNames = Lists.transform(result.getOutputsList(), Output::getName);
+        if (!outputNames.equals(answer.model().getOutputNames())) {
+            addViolation(
+                    Violation.WRONG_SCORE,
+                    "%s has the outputs %s, expected %s",
+                    describeResult(result),
+                    outputNames,
+                    answer.model().getOutputNames());
+            return;
+        }
         int scoreCount = answer.checksum().scoreCount() + result.getScoresCount();
-        if (scoreCount != candidateCount) {
+        if (scoreCount != candidateCount * expectedByOutput.length) {
             addViolation(
                     Violation.SILENT_PARTIAL,
                     "%s has %d scores for %d candidates",
@@ -243,17 +255,19 @@ final class ResponseCheck {
             return;
         }
         BitSet listed = checkUnscored(answer);
-        ByteBuffer bytes = ByteBuffer.allocate(candidateCount * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (int index = 0; index < candidateCount; index++) {
-            if (Float.isNaN(expected[index]) && !listed.get(index)) {
-                addViolation(
-                        Violation.WRONG_SCORE,
-                        "%s does not list index %d, which has an absent feature",
-                        describeResult(result),
-                        index);
-                return;
+        ByteBuffer bytes = ByteBuffer.allocate(scoreCount * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        for (float[] expected : expectedByOutput) {
+            for (int index = 0; index < candidateCount; index++) {
+                if (Float.isNaN(expected[index]) && !listed.get(index)) {
+                    addViolation(
+                            Violation.WRONG_SCORE,
+                            "%s does not list index %d, which has an absent feature",
+                            describeResult(result),
+                            index);
+                    return;
+                }
+                bytes.putFloat(listed.get(index) ? Float.NaN : expected[index]);
             }
-            bytes.putFloat(listed.get(index) ? Float.NaN : expected[index]);
         }
         if (!ScoreChecksum.of(bytes.array(), 0, bytes.capacity()).equals(answer.checksum())) {
             addViolation(Violation.WRONG_SCORE, "%s differs from the reference", describeResult(result));

@@ -5,10 +5,13 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
+import io.trimfan.api.v1.Output;
 import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.client.ScoringClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -24,7 +27,7 @@ import java.util.zip.CRC32C;
 public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> checksums, boolean complete) {
     public static final ResponseDigest EMPTY = new ResponseDigest(ByteString.EMPTY, List.of(), false);
 
-    /** The count and CRC32C of little-endian float32 scores. */
+    /** The count and CRC32C of little-endian float32 scores. Several outputs are concatenated. */
     public record ScoreChecksum(int scoreCount, int crc) {
         public static ScoreChecksum of(byte[] bytes, int offset, int length) {
             CRC32C crc = new CRC32C();
@@ -83,6 +86,9 @@ public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> ch
                 scoresLength = input.readRawVarint32();
                 input.skipRawBytes(scoresLength);
                 scoresEnd = input.getTotalBytesRead();
+            } else if (WireFormat.getTagFieldNumber(tag) == PartitionResult.OUTPUTS_FIELD_NUMBER) {
+                input.skipRawBytes(end - input.getTotalBytesRead());
+                return stripOutputs(PartitionResult.newBuilder().mergeFrom(bytes, start, resultLength), output);
             } else {
                 input.skipField(tag);
             }
@@ -92,5 +98,21 @@ public record ResponseDigest(ByteString strippedResponse, List<ScoreChecksum> ch
         output.writeRawBytes(bytes, start, scoresFieldStart - start);
         output.writeRawBytes(bytes, scoresEnd, end - scoresEnd);
         return ScoreChecksum.of(bytes, scoresEnd - scoresLength, scoresLength);
+    }
+
+    /** An output with another length than the first is left out, which the checker reports as missing scores. */
+    private static ScoreChecksum stripOutputs(PartitionResult.Builder result, CodedOutputStream output)
+            throws IOException {
+        int rowCount = result.getOutputs(0).getScoresCount();
+        ByteBuffer scores = ByteBuffer.allocate(result.getOutputsCount() * rowCount * Float.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        for (Output.Builder column : result.getOutputsBuilderList()) {
+            for (int row = 0; column.getScoresCount() == rowCount && row < rowCount; row++) {
+                scores.putFloat(column.getScores(row));
+            }
+            column.clearScores();
+        }
+        output.writeMessage(ScoreResponse.RESULTS_FIELD_NUMBER, result.build());
+        return ScoreChecksum.of(scores.array(), 0, scores.position());
     }
 }

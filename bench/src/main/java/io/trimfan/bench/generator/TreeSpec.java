@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** An ensemble of complete binary trees with XGBoost's arithmetic and the identity link. */
-public record TreeSpec(float baseScore, List<Tree> trees) implements ModelSpec {
+/**
+ * An ensemble of complete binary trees with XGBoost's arithmetic.
+ *
+ * @param outputCount 1 for the identity link. Otherwise tree i belongs to class {@code i % outputCount}, and the link is the softmax.
+ */
+public record TreeSpec(float baseScore, List<Tree> trees, int outputCount) implements ModelSpec {
     /** Goes left if the element is below {@code threshold}, or if it is null and {@code defaultLeft} is set. */
     public record Split(GeneratedFeature feature, int elementIndex, float threshold, boolean defaultLeft) {}
 
@@ -21,7 +25,8 @@ public record TreeSpec(float baseScore, List<Tree> trees) implements ModelSpec {
     /** Gives every feature a split. With fewer splits than features, the model reads a random subset of them. */
     static TreeSpec generateModel(ModelShape shape, List<GeneratedFeature> features, RandomGenerator random) {
         int splitsPerTree = (1 << shape.treeDepth()) - 1;
-        int splitCount = Math.multiplyExact(shape.treeCount(), splitsPerTree);
+        int outputCount = Math.max(1, shape.classCount());
+        int splitCount = Math.multiplyExact(Math.multiplyExact(shape.treeCount(), outputCount), splitsPerTree);
         List<GeneratedFeature> splitFeatures = new ArrayList<>(features);
         while (splitFeatures.size() < splitCount) {
             splitFeatures.add(features.get(random.nextInt(features.size())));
@@ -38,7 +43,7 @@ public record TreeSpec(float baseScore, List<Tree> trees) implements ModelSpec {
                             .limit(splitsPerTree + 1L)
                             .toList()));
         }
-        return new TreeSpec(random.nextFloat(), trees);
+        return new TreeSpec(random.nextFloat(), trees, outputCount);
     }
 
     private static Split generateSplit(GeneratedFeature feature, RandomGenerator random) {
@@ -51,6 +56,16 @@ public record TreeSpec(float baseScore, List<Tree> trees) implements ModelSpec {
     public List<GeneratedFeature> getFeatures() {
         return GeneratedFeature.sortCanonically(
                 getSplits().stream().map(Split::feature).distinct().toList());
+    }
+
+    /** Returns the ensemble that computes the raw score of {@code output}. */
+    public TreeSpec selectOutput(int output) {
+        return new TreeSpec(
+                baseScore,
+                Lists.partition(trees, outputCount).stream()
+                        .map(round -> round.get(output))
+                        .toList(),
+                1);
     }
 
     /** Returns the splits of all trees, tree by tree. */

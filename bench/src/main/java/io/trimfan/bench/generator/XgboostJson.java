@@ -20,6 +20,7 @@ final class XgboostJson {
         Map<String, Integer> indexByColumn = new LinkedHashMap<>();
         model.getSplits().forEach(split -> indexByColumn.putIfAbsent(getColumnName(split), indexByColumn.size()));
         int treeCount = model.trees().size();
+        int outputCount = model.outputCount();
 
         ObjectNode document = Json.MAPPER.createObjectNode();
         ObjectNode learner = document.putObject("learner");
@@ -32,8 +33,14 @@ final class XgboostJson {
         booster.putObject("gbtree_model_param")
                 .put("num_parallel_tree", "1")
                 .put("num_trees", String.valueOf(treeCount));
-        booster.putPOJO("iteration_indptr", IntStream.rangeClosed(0, treeCount).toArray());
-        booster.putPOJO("tree_info", new int[treeCount]);
+        booster.putPOJO(
+                "iteration_indptr",
+                IntStream.rangeClosed(0, treeCount / outputCount)
+                        .map(round -> round * outputCount)
+                        .toArray());
+        booster.putPOJO(
+                "tree_info",
+                IntStream.range(0, treeCount).map(tree -> tree % outputCount).toArray());
         ArrayNode trees = booster.putArray("trees");
         for (Tree tree : model.trees()) {
             trees.add(encodeTree(tree, indexByColumn).put("id", trees.size()));
@@ -41,13 +48,21 @@ final class XgboostJson {
         learner.putObject("learner_model_param")
                 .put("base_score", String.valueOf(model.baseScore()))
                 .put("boost_from_average", "1")
-                .put("num_class", "0")
+                .put("num_class", String.valueOf(outputCount == 1 ? 0 : outputCount))
                 .put("num_feature", String.valueOf(indexByColumn.size()))
                 .put("num_target", "1");
-        learner.putObject("objective")
-                .put("name", "reg:squarederror")
-                .putObject("reg_loss_param")
-                .put("scale_pos_weight", "1");
+        ObjectNode objective = learner.putObject("objective");
+        if (outputCount == 1) {
+            objective
+                    .put("name", "reg:squarederror")
+                    .putObject("reg_loss_param")
+                    .put("scale_pos_weight", "1");
+        } else {
+            objective
+                    .put("name", "multi:softprob")
+                    .putObject("softmax_multiclass_param")
+                    .put("num_class", String.valueOf(outputCount));
+        }
         return Json.toBytes(document);
     }
 

@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.ImmutableLongArray;
 import io.grpc.Status;
 import io.trimfan.api.v1.MissingPartition;
+import io.trimfan.api.v1.Output;
 import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.bench.TestWorkloads;
@@ -161,6 +162,18 @@ class CheckerTest {
             Collections.nCopies(LOGGED_COUNT - 1, correct).forEach(log::addExchange);
         }
         return file;
+    }
+
+    @Test
+    void catchesWrongRenamedOrShortenedOutput() throws IOException {
+        ScoreResponse.Builder response = createResponse(LOADED, "1");
+        Output output = response.getResults(1).getOutputs(2);
+        response.getResultsBuilder(1).setOutputs(2, output.toBuilder().setScores(0, Math.nextUp(output.getScores(0))));
+        assertViolations(response, Violation.WRONG_SCORE);
+        response.getResultsBuilder(1).setOutputs(2, output.toBuilder().setName("class.1"));
+        assertViolations(response, Violation.WRONG_SCORE);
+        response.getResultsBuilder(1).setOutputs(2, output.toBuilder().clearScores());
+        assertViolations(response, Violation.SILENT_PARTIAL);
     }
 
     @Test
@@ -354,6 +367,9 @@ class CheckerTest {
                 .setModel(Workload.getModelName(modelIndex))
                 .setVersion(version)
                 .setSignatureId(model.getSignature().getId().toString());
+        if (model.getOutputNames().size() > 1) {
+            model.getOutputNames().forEach(name -> result.addOutputsBuilder().setName(name));
+        }
         ImmutableLongArray ids = getRequest().candidateIds();
         for (int index = 0; index < ids.length(); index++) {
             Map<String, FeatureValue> values = createValues(index, write);
@@ -362,7 +378,14 @@ class CheckerTest {
                     .map(Feature::name)
                     .filter(name -> !values.containsKey(name))
                     .findFirst();
-            result.addScores(absent.isPresent() ? Float.NaN : ReferenceScorer.scoreRow(model, values));
+            if (model.getOutputNames().size() == 1) {
+                result.addScores(absent.isPresent() ? Float.NaN : ReferenceScorer.scoreRow(model, values));
+            }
+            for (int output = 0; output < result.getOutputsCount(); output++) {
+                result.getOutputsBuilder(output)
+                        .addScores(
+                                absent.isPresent() ? Float.NaN : ReferenceScorer.scoreOutputs(model, values)[output]);
+            }
             if (absent.isPresent()) {
                 String reason = ids.get(index) < WORKLOAD.candidateCount() ? "GROUP_NOT_WRITTEN" : "ENTITY_NOT_FOUND";
                 result.addUnscoredBuilder()
@@ -411,6 +434,7 @@ class CheckerTest {
         List<RolloutStep> steps = List.of(
                 createStep("deploy", 0, initial),
                 createStep("deploy", 0, Deployment.of("model-1", "1", 1, request)),
+                createStep("deploy", 0, Deployment.of("model-2", "1", 1, request)),
                 createStep("canary", CANARY_TIME, initial.startCanary(new Canary("2", 50, List.of("p0-0")), request)),
                 createStep("rollback", ROLLBACK_TIME, initial));
         return new Checker(new Trial(workload, 0, new History(writes, List.of(CANARY), steps, 1), faults, List.of()));

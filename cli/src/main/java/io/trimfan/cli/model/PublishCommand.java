@@ -105,13 +105,9 @@ final class PublishCommand implements Callable<Integer> {
         }
         ModelResolver resolver = new ModelResolver(content, catalog, options);
         if (shouldVerify) {
-            return resolver.resolveModel(candidate -> {
-                ModelImporter.checkServable(candidate);
-                return verification.verifyModel(candidate, catalog);
-            });
+            return resolver.resolveModel(candidate -> verification.verifyModel(candidate, catalog));
         }
         Resolution resolution = resolver.resolveModel();
-        ModelImporter.checkServable(resolution.model());
         verification.checkMaySkip(ModelFormat.detectFormat(content));
         return resolution;
     }

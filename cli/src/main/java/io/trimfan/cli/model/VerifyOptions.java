@@ -21,8 +21,9 @@ final class VerifyOptions {
             arity = "2",
             paramLabel = "ROWS EXPECTED",
             hideParamSyntax = true,
-            description = "Refuse the model unless it reproduces EXPECTED (one prediction per line, or a JSON array)"
-                    + " on ROWS (JSON Lines). Repeatable.")
+            description =
+                    "Refuse the model unless it reproduces EXPECTED (one row's predictions per line, or a JSON array)"
+                            + " on ROWS (JSON Lines). Repeatable.")
     private final List<Path> filePairs = new ArrayList<>();
 
     @Option(

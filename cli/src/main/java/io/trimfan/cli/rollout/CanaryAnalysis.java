@@ -19,6 +19,7 @@ import io.trimfan.registry.admin.RolloutAdmin;
 import io.trimfan.registry.admin.TopologyAdmin;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The verdict on a model's canary, over all roots.
@@ -70,15 +71,18 @@ record CanaryAnalysis(
     void printText(OutputOption output) {
         output.printTable(
                 List.of("VERSION", "ROLE", "REQUESTS", "CALLS", "SKIPPED CALLS", "SCORE P1 / P50 / P99"),
-                List.of(
-                        toRow(stableVersion, "stable", analysis.stable()),
-                        toRow(trial.version(), "canary", analysis.canary())));
+                Stream.concat(
+                                toRows(stableVersion, "stable", analysis.stable()),
+                                toRows(trial.version(), "canary", analysis.canary()))
+                        .toList());
         output.printLine("");
         output.printTable(
                 List.of("CHECK", "STABLE", "CANARY", "LIMIT", "VERDICT"),
                 analysis.checks().stream().map(CanaryAnalysis::toRow).toList());
         output.printLine("");
-        if (analysis.pairCount() > 0) {
+        if (analysis.pairCount() > 0 && analysis.meanScoreDifference() == null) {
+            output.printLine("Paired requests: %d", analysis.pairCount());
+        } else if (analysis.pairCount() > 0) {
             output.printLine(
                     "Paired requests: %d, with a mean score difference of %s",
                     analysis.pairCount(), Check.formatValue(analysis.meanScoreDifference()));
@@ -91,7 +95,20 @@ record CanaryAnalysis(
         analysis.reasons().forEach(reason -> output.printLine("  %s", reason));
     }
 
-    private static List<Object> toRow(String version, String role, Analysis.Traffic traffic) {
+    private static Stream<List<Object>> toRows(String version, String role, Analysis.Traffic traffic) {
+        if (traffic.outputs().isEmpty()) {
+            return Stream.of(toRow(
+                    version,
+                    role,
+                    traffic,
+                    new Analysis.Quantiles(traffic.scoreP01(), traffic.scoreP50(), traffic.scoreP99())));
+        }
+        return traffic.outputs().entrySet().stream()
+                .map(entry -> toRow(version + " " + entry.getKey(), role, traffic, entry.getValue()));
+    }
+
+    private static List<Object> toRow(
+            String version, String role, Analysis.Traffic traffic, Analysis.Quantiles quantiles) {
         return List.of(
                 version,
                 role,
@@ -100,14 +117,14 @@ record CanaryAnalysis(
                 traffic.skippedCallCount(),
                 String.join(
                         " / ",
-                        Check.formatValue(traffic.scoreP01()),
-                        Check.formatValue(traffic.scoreP50()),
-                        Check.formatValue(traffic.scoreP99())));
+                        Check.formatValue(quantiles.scoreP01()),
+                        Check.formatValue(quantiles.scoreP50()),
+                        Check.formatValue(quantiles.scoreP99())));
     }
 
     private static List<Object> toRow(Check check) {
         return List.of(
-                check.name(),
+                check.formatName(),
                 Check.formatValue(check.stable()),
                 Check.formatValue(check.canary()),
                 Check.formatValue(check.limit()),

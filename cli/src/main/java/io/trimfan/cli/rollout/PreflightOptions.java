@@ -22,7 +22,7 @@ import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The mixin of a command that introduces a version: it compares signatures, category codes and the backfill first. */
+/** The mixin of a command that introduces a version: it compares signatures, outputs, category codes and the backfill first. */
 public final class PreflightOptions {
     @Option(
             names = "--force",
@@ -34,6 +34,11 @@ public final class PreflightOptions {
             names = "--dry-run",
             description = "Make every check and print the signature diff and the change in bytes, but change nothing.")
     private boolean dryRun;
+
+    @Option(
+            names = "--allow-output-change",
+            description = "Accept a canary that lacks an output of the stable version.")
+    private boolean allowsOutputChange;
 
     @Mixin
     private CategoryCodeOption categoryCodes;
@@ -50,6 +55,7 @@ public final class PreflightOptions {
             Function<RolloutAdmin, Deployment> change) {
         VersionCheck versionCheck = categoryCodes.createCheck();
         Deployment preview = change.apply(new RolloutAdmin(client, /* isDryRun= */ true, versionCheck));
+        List<String> warnings = new ArrayList<>(checkOutputs(cluster, client, target, preview));
         Signature stable = readStableSignature(client, target.model());
         Signature proposed = new ModelAdmin(client).getSignature(target.model(), target.version());
         BackfillCheck backfill = new BackfillCheck(new CatalogAdmin(client).getCatalog(), stable, proposed);
@@ -57,7 +63,7 @@ public final class PreflightOptions {
         StoreSample sample = needsSample
                 ? StoreSample.readSample(cluster.featureStore(), cluster.loadCredentials())
                 : new StoreSample(Map.of());
-        List<String> warnings = new ArrayList<>(force ? List.of() : backfill.checkCoverage(sample));
+        warnings.addAll(force ? List.of() : backfill.checkCoverage(sample));
         warnings.addAll(checkInlineFeatures(cluster, client, stable, proposed));
         return dryRun
                 ? new DeploymentChange(preview, false, SignatureDiff.of(stable, proposed, sample), warnings)
@@ -66,6 +72,17 @@ public final class PreflightOptions {
                         true,
                         SignatureDiff.of(stable, proposed, null),
                         warnings);
+    }
+
+    private List<String> checkOutputs(
+            ClusterFile cluster, RegistryClient client, ModelVersion target, Deployment preview) {
+        TopologyAdmin topology = new TopologyAdmin(client);
+        OutputCheck check = new OutputCheck(client, target);
+        check.checkRoots(topology.listRoots(), cluster.loadCredentials());
+        return topology.getTopology().findPartitions(target.model()).isEmpty()
+                ? List.of()
+                : check.checkCallers(
+                        new RolloutAdmin(client).getDeployment(target.model()), preview, allowsOutputChange);
     }
 
     /** Returns a warning if only the proposed version reads a context or pair feature, and no caller sends it. */

@@ -3,7 +3,10 @@ package io.trimfan.cli.score;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.cli.option.OutputOption;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,18 +66,28 @@ final class ResponsePrinter {
     }
 
     private void printScores() {
+        Map<String, JsonNode> scoresByHeading = new LinkedHashMap<>();
+        for (JsonNode result : response.path("results")) {
+            if (result.has("scores")) {
+                scoresByHeading.put(describeResult(result), result.get("scores"));
+            }
+            result.path("outputs")
+                    .forEachEntry((name, scores) -> scoresByHeading.put(describeResult(result) + " " + name, scores));
+        }
         List<String> headings = new ArrayList<>(List.of("CANDIDATE"));
-        response.path("results").forEach(result -> headings.add(describeResult(result)));
+        headings.addAll(scoresByHeading.keySet());
         output.printTable(
                 headings,
-                IntStream.range(0, candidateIds.length).mapToObj(this::toRow).toList());
+                IntStream.range(0, candidateIds.length)
+                        .mapToObj(index -> toRow(index, scoresByHeading.values()))
+                        .toList());
     }
 
-    private List<@Nullable Object> toRow(int index) {
+    private List<@Nullable Object> toRow(int index, Collection<JsonNode> columns) {
         List<@Nullable Object> row = new ArrayList<>();
         row.add(candidateIds[index]);
-        for (JsonNode result : response.path("results")) {
-            JsonNode score = result.path("scores").path(index);
+        for (JsonNode scores : columns) {
+            JsonNode score = scores.path(index);
             row.add(score.isNull() ? null : score);
         }
         return row;

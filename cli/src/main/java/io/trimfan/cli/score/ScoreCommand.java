@@ -37,7 +37,7 @@ public final class ScoreCommand implements Runnable {
                 names = "--weights",
                 required = true,
                 split = ",",
-                paramLabel = "MODEL=WEIGHT",
+                paramLabel = "MODEL[.OUTPUT]=WEIGHT",
                 description = "Rank the candidates by this weighted sum of the models' scores.")
         private Map<String, Double> weights = Map.of();
 
@@ -66,6 +66,13 @@ public final class ScoreCommand implements Runnable {
 
     @Option(names = "--models", split = ",", paramLabel = "MODEL", description = "The models to ask. Default: all.")
     private String[] models = {};
+
+    @Option(
+            names = "--outputs",
+            split = ",",
+            paramLabel = "MODEL.OUTPUT",
+            description = "The outputs to print of the models that it names. Default: all.")
+    private String[] outputs = {};
 
     @Option(names = "--deadline-ms", paramLabel = "N", description = "Default: 5000.")
     private int deadlineMillis = 5000;
@@ -105,6 +112,9 @@ public final class ScoreCommand implements Runnable {
                 .putPOJO("candidate_ids", candidateIds)
                 .putPOJO("models", models)
                 .set("features", Json.parse(features.getBytes(UTF_8), JsonNode.class, "--features"));
+        if (outputs.length > 0) {
+            request.putPOJO("outputs", outputs);
+        }
         if (ranking != null) {
             request.putObject("ranking")
                     .put("top_k", ranking.topK)

@@ -1,5 +1,10 @@
 package io.trimfan.core.canary;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.trimfan.core.canary.Sample.Sum;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reasons why the verdict is not a pass
  * @param objections those of the reasons that do not come from the traffic
- * @param meanScoreDifference the mean absolute difference between paired scores, or null without pairs
+ * @param meanScoreDifference the mean absolute difference between paired scores, or null without pairs or with several outputs
  */
 public record Analysis(
         Verdict verdict,
@@ -27,19 +32,39 @@ public record Analysis(
     /** A fail needs less traffic than a pass, so that a broken canary reaches few users. */
     static final int MIN_FAIL_REQUEST_COUNT = 30;
 
-    /** One version's totals, and its score quantiles, which are null without scores. */
+    /** One version's totals, and its score quantiles, which are null without scores or with several outputs. */
     public record Traffic(
             long requestCount,
             long callCount,
             long skippedCallCount,
             @Nullable Double scoreP01,
             @Nullable Double scoreP50,
-            @Nullable Double scoreP99) {
+            @Nullable Double scoreP99,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Quantiles> outputs) {
+        public Traffic {
+            outputs = requireNonNullElse(outputs, Map.of());
+        }
+
         static Traffic of(Sample sample) {
+            Quantiles quantiles = Quantiles.of(sample);
             return new Traffic(
                     (long) sample.getSum(Sum.REQUESTS),
                     (long) sample.getSum(Sum.CALLS),
                     (long) sample.getSum(Sum.SKIPPED_CALLS),
+                    quantiles.scoreP01,
+                    quantiles.scoreP50,
+                    quantiles.scoreP99,
+                    ImmutableMap.copyOf(Maps.transformValues(sample.outputs(), Quantiles::of)));
+        }
+    }
+
+    /** The score quantiles of one output, which are null without scores. */
+    public record Quantiles(
+            @Nullable Double scoreP01,
+            @Nullable Double scoreP50,
+            @Nullable Double scoreP99) {
+        static Quantiles of(Sample sample) {
+            return new Quantiles(
                     Check.toNullable(sample.scores().computeQuantile(0.01)),
                     Check.toNullable(sample.scores().computeQuantile(0.5)),
                     Check.toNullable(sample.scores().computeQuantile(0.99)));
@@ -66,7 +91,10 @@ public record Analysis(
                 checks,
                 Traffic.of(jackknife.getTotal().stable()),
                 Traffic.of(canary),
-                (long) canary.getSum(Sum.PAIRS),
+                (long) Stream.concat(Stream.of(canary), canary.outputs().values().stream())
+                        .mapToDouble(sample -> sample.getSum(Sum.PAIRS))
+                        .max()
+                        .orElseThrow(),
                 Check.toNullable(canary.computeRatio(Sum.SCORE_DIFFERENCE, Sum.PAIRS)));
     }
 

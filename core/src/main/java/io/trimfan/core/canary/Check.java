@@ -1,5 +1,6 @@
 package io.trimfan.core.canary;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import org.jspecify.annotations.Nullable;
@@ -7,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One figure of a canary, compared with its limit. A value is null without observations.
  *
+ * @param output the output that the figure describes, if the model has several
  * @param stable null also for a figure that compares the two versions
  * @param threshold the threshold from which {@code limit} follows
  */
 public record Check(
         String name,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String output,
         Verdict verdict,
         @Nullable Double stable,
         @Nullable Double canary,
@@ -19,7 +22,15 @@ public record Check(
         String threshold) {
     static Check of(String name, Verdict verdict, double stable, double canary, double limit, Threshold threshold) {
         return new Check(
-                name, verdict, toNullable(stable), toNullable(canary), toNullable(limit), threshold.toString());
+                name, null, verdict, toNullable(stable), toNullable(canary), toNullable(limit), threshold.toString());
+    }
+
+    Check withOutput(@Nullable String newOutput) {
+        return new Check(name, newOutput, verdict, stable, canary, limit, threshold);
+    }
+
+    public String formatName() {
+        return output == null ? name : name + " of " + output;
     }
 
     /** Returns 3 significant digits without an exponent, or a dash for null. */
@@ -36,11 +47,11 @@ public record Check(
 
     String describeReason() {
         if (canary == null || limit == null) {
-            return name + " has no observations";
+            return formatName() + " has no observations";
         }
         return "%s is %s%s, %s the limit of %s (%s)"
                 .formatted(
-                        name,
+                        formatName(),
                         formatValue(canary),
                         stable == null ? "" : " against the stable version's " + formatValue(stable),
                         verdict == Verdict.FAIL ? "beyond" : "and more traffic must show whether it is within",

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.Maps;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mergeable observations of one version. A call is one request's part for one partition. Not thread-safe.
@@ -15,13 +18,15 @@ import java.util.Map;
  * @param scoringMs the time that the model took on the leaf
  * @param scores a few from each result
  * @param exactScores some of {@code scores}; empty from a root of release 0.2
+ * @param outputs for a version with several outputs, all that describes the scores of each: the scores, rankings and pairs
  */
 public record Sample(
         Map<Sum, Double> sums,
         Histogram latencyMs,
         Histogram scoringMs,
         Histogram scores,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) ExactScores exactScores) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) ExactScores exactScores,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Sample> outputs) {
     /** What a sample adds up. */
     public enum Sum {
         REQUESTS,
@@ -51,11 +56,27 @@ public record Sample(
 
     public Sample {
         exactScores = requireNonNullElseGet(exactScores, ExactScores::new);
+        outputs = requireNonNullElseGet(outputs, LinkedHashMap::new);
     }
 
     public static Sample createEmpty() {
         return new Sample(
-                new EnumMap<>(Sum.class), new Histogram(), new Histogram(), new Histogram(), new ExactScores());
+                new EnumMap<>(Sum.class),
+                new Histogram(),
+                new Histogram(),
+                new Histogram(),
+                new ExactScores(),
+                new LinkedHashMap<>());
+    }
+
+    /** Returns the sample of {@code output}, which is added if it is absent. */
+    public Sample getOrAddOutput(String output) {
+        return outputs.computeIfAbsent(output, _ -> createEmpty());
+    }
+
+    /** Returns the sample that describes the scores of {@code output}. A null name stands for an only output. */
+    Sample selectOutput(@Nullable String output) {
+        return output == null ? this : requireNonNullElseGet(outputs.get(output), Sample::createEmpty);
     }
 
     /** {@code score} must not be NaN. */
@@ -65,7 +86,13 @@ public record Sample(
     }
 
     Sample withoutExactScores() {
-        return new Sample(sums, latencyMs, scoringMs, scores, new ExactScores());
+        return new Sample(
+                sums,
+                latencyMs,
+                scoringMs,
+                scores,
+                new ExactScores(),
+                Maps.transformValues(outputs, Sample::withoutExactScores));
     }
 
     public void addToSum(Sum sum, double amount) {
@@ -88,5 +115,6 @@ public record Sample(
         scoringMs.addCounts(other.scoringMs, sign);
         scores.addCounts(other.scores, sign);
         exactScores.addScores(other.exactScores, sign);
+        other.outputs.forEach((output, sample) -> getOrAddOutput(output).addSample(sample, sign));
     }
 }

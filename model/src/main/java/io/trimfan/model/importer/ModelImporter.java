@@ -80,17 +80,6 @@ public final class ModelImporter {
         return OnnxImporter.attachMapping(artifact, mappingJson);
     }
 
-    /** Throws if a cluster cannot serve {@code model}, because its frames and APIs carry one score per candidate. */
-    public static void checkServable(Model model) {
-        List<String> names = model.getOutputNames();
-        if (names.size() > 1) {
-            throw invalidArgument(
-                    "model has %d outputs per row, %.300s, but a cluster serves one score per candidate; export a model"
-                            + " with one output. 'model score' computes all outputs offline",
-                    names.size(), names);
-        }
-    }
-
     /** Returns the content of a model file. Refuses an oversized file before reading it. */
     public static byte[] readArtifact(Path file) throws IOException {
         checkArtifactSize(Files.size(file));

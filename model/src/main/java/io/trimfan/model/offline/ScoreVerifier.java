@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -35,6 +36,9 @@ public final class ScoreVerifier {
     private final Path expectedFile;
     private final byte[] rows;
     private final double[] expected;
+
+    /** Empty unless the file names its outputs. */
+    private final List<String> expectedNames = new ArrayList<>();
 
     /** Reads both files once, since they may be pipes. */
     public ScoreVerifier(Path rowsFile, Path expectedFile) throws IOException {
@@ -70,6 +74,11 @@ public final class ScoreVerifier {
                     expected.length,
                     outputCount == 1 ? "equal counts of at least 1" : outputCount + " scores per row");
         }
+        if (!expectedNames.isEmpty() && !expectedNames.equals(model.getOutputNames())) {
+            throw invalidArgument(
+                    "%s has the outputs %.300s, expected the model's %.300s",
+                    expectedFile, expectedNames, model.getOutputNames());
+        }
         int[] mismatches = findMismatches(actual, outputCount, tolerance);
         if (mismatches.length == 0) {
             return actual.length / outputCount;
@@ -78,11 +87,12 @@ public final class ScoreVerifier {
         boolean expectedAreRaw = findMismatches(rawScores, outputCount, tolerance).length == 0;
         throw new TrimfanException(
                 Code.FAILED_PRECONDITION,
-                "verification failed: %d of %d scores differ from %s; the first is row %d: expected %s, got %s. %s",
+                "verification failed: %d of %d scores differ from %s; the first is row %d%s: expected %s, got %s. %s",
                 mismatches.length,
                 actual.length,
                 expectedFile,
                 mismatches[0] / outputCount + 1,
+                outputCount == 1 ? "" : ", output " + model.getOutputNames().get(mismatches[0] % outputCount),
                 expected[mismatches[0]],
                 actual[mismatches[0]],
                 expectedAreRaw
@@ -115,7 +125,7 @@ public final class ScoreVerifier {
                 .toArray();
     }
 
-    private static double[] readExpectedScores(Path file) throws IOException {
+    private double[] readExpectedScores(Path file) throws IOException {
         DoubleStream.Builder scores = DoubleStream.builder();
         try (JsonParser parser = Json.MAPPER.createParser(Files.newInputStream(file))) {
             while (parser.nextToken() != null) {
@@ -135,7 +145,17 @@ public final class ScoreVerifier {
         return scores.build().toArray();
     }
 
-    private static Iterable<JsonNode> selectScores(JsonNode value) {
+    private Iterable<JsonNode> selectScores(JsonNode value) {
+        if (value.path("outputs").isObject()) {
+            // As 'model score --json' prints them: one array per output.
+            JsonNode outputs = value.path("outputs");
+            outputs.fieldNames().forEachRemaining(expectedNames::add);
+            int rowCount = outputs.valueStream().mapToInt(JsonNode::size).max().orElse(0);
+            return IntStream.range(0, rowCount)
+                    .boxed()
+                    .flatMap(row -> outputs.valueStream().map(column -> column.path(row)))
+                    .toList();
+        }
         for (JsonNode candidate : List.of(value, value.path("scores"), value.path("prediction"))) {
             if (candidate.isArray()) {
                 // An element may be an array of one row's outputs.

@@ -30,17 +30,8 @@ public record ModelFixture(Path directory) {
         return new ModelFixture(ROOT_DIRECTORY.resolve(name));
     }
 
-    /** Returns every fixture with one output per row. */
-    public static List<ModelFixture> listSupportedFixtures() throws IOException {
-        return listFixtures(false);
-    }
-
     /** Returns every fixture with one output per row, and the multi-class ones. */
-    public static List<ModelFixture> listImportableFixtures() throws IOException {
-        return listFixtures(true);
-    }
-
-    private static List<ModelFixture> listFixtures(boolean includesMultiClass) throws IOException {
+    public static List<ModelFixture> listSupportedFixtures() throws IOException {
         List<ModelFixture> fixtures = new ArrayList<>();
         try (Stream<Path> files = Files.walk(ROOT_DIRECTORY)) {
             for (Path file : files.filter(path -> path.endsWith("expected.json"))
@@ -48,7 +39,7 @@ public record ModelFixture(Path directory) {
                     .toList()) {
                 ModelFixture fixture = new ModelFixture(file.getParent());
                 if (fixture.readExpected("raw").getFirst().isNumber()
-                        || (includesMultiClass && fixture.toString().contains("multiclass"))) {
+                        || fixture.toString().contains("multiclass")) {
                     fixtures.add(fixture);
                 }
             }

@@ -68,6 +68,7 @@ record OperatorRoutes(
                 () -> Overview.of(service.getStatus(), traffic.summarizeTraffic(), service.getCanaryReports()));
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
         addJsonRoute(builder, OpenedStore.PATH, () -> new OpenedStore(storeIdReader.get(), readiness.getAsBoolean()));
+        addJsonRoute(builder, RootCapabilities.PATH, () -> RootCapabilities.CURRENT);
         addJsonRoute(builder, "/v1/canaries", this::listCanaryReports);
         addAuthorizedRoute(
                 builder,

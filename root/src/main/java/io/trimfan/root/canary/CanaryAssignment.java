@@ -7,11 +7,16 @@ import io.trimfan.core.canary.ScoreComparison;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.Canary.Mode;
 import io.trimfan.root.scoring.PartitionResult;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request's part in one model's canary, which all of the model's partitions share. Only the request's worker accesses it. */
 public final class CanaryAssignment {
     private static final int SAMPLED_SCORE_COUNT = 4;
+
+    /** Comparing a pair sorts its scores, so a request observes at most this many of a model's outputs. */
+    private static final int MAX_OBSERVED_OUTPUT_COUNT = 8;
 
     private final RunningCanary running;
     private final Samples bucket;
@@ -22,8 +27,8 @@ public final class CanaryAssignment {
     private boolean hasStableCall;
     private boolean hasCanaryCall;
 
-    /** The stable version's scores, until a shadow's have been compared with them. */
-    private float @Nullable [] stableScores;
+    /** The stable version's result, until a shadow's has been compared with it. */
+    private @Nullable PartitionResult stableResult;
 
     CanaryAssignment(RunningCanary running, long userId, long requestId) {
         this.running = running;
@@ -83,7 +88,7 @@ public final class CanaryAssignment {
             recordVersionCall(bucket.stable(), outcome, !hasStableCall);
             hasStableCall = true;
             if (needsShadow() && outcome.result() != null) {
-                stableScores = outcome.result().scores();
+                stableResult = outcome.result();
             }
         }
     }
@@ -114,6 +119,27 @@ public final class CanaryAssignment {
         if (scoringNanos > 0) {
             sample.scoringMs().addValue(scoringNanos / 1e6f);
         }
+        if (result.outputs().isEmpty()) {
+            recordScores(sample, scores, scoredCount);
+        }
+        // Every output is added, so that a report lists them in the model's order.
+        result.outputs().keySet().forEach(sample::getOrAddOutput);
+        forEachObservedOutput(
+                result,
+                (output, outputScores) -> recordScores(sample.getOrAddOutput(output), outputScores, scoredCount));
+    }
+
+    private void forEachObservedOutput(PartitionResult result, BiConsumer<String, float[]> action) {
+        int outputCount = result.outputs().size();
+        long position = requestId >>> Short.SIZE;
+        for (Map.Entry<String, float[]> entry : result.outputs().entrySet()) {
+            if (position++ % outputCount < MAX_OBSERVED_OUTPUT_COUNT) {
+                action.accept(entry.getKey(), entry.getValue());
+            }
+        }
+    }
+
+    private void recordScores(Sample sample, float[] scores, int scoredCount) {
         if (scoredCount > 1) {
             sample.addToSum(Sum.RANKINGS, 1);
             sample.addToSum(Sum.CONSTANT_RANKINGS, isConstant(scores) ? 1 : 0);
@@ -130,19 +156,30 @@ public final class CanaryAssignment {
 
     /** A version gives the same scores on each partition, so one pair per request suffices. */
     private void comparePair(@Nullable PartitionResult result) {
-        if (stableScores == null
+        PartitionResult stable = stableResult;
+        if (stable == null
                 || result == null
                 || !result.version().equals(running.canary().version())) {
             return;
         }
-        ScoreComparison comparison = ScoreComparison.compareScores(stableScores, result.scores());
-        stableScores = null;
+        stableResult = null;
+        if (result.outputs().isEmpty()) {
+            recordPair(null, stable.findScores(null), result.scores());
+        }
+        forEachObservedOutput(result, (output, scores) -> recordPair(output, stable.findScores(output), scores));
+    }
+
+    private void recordPair(@Nullable String output, float @Nullable [] stableScores, float[] canaryScores) {
+        ScoreComparison comparison =
+                stableScores == null ? null : ScoreComparison.compareScores(stableScores, canaryScores);
         if (comparison != null) {
             synchronized (bucket) {
-                bucket.canary().addToSum(Sum.PAIRS, 1);
-                bucket.canary().addToSum(Sum.RANK_CORRELATION, comparison.rankCorrelation());
-                bucket.canary().addToSum(Sum.TOP_K_OVERLAP, comparison.topKOverlap());
-                bucket.canary().addToSum(Sum.SCORE_DIFFERENCE, comparison.meanDifference());
+                Sample sample =
+                        output == null ? bucket.canary() : bucket.canary().getOrAddOutput(output);
+                sample.addToSum(Sum.PAIRS, 1);
+                sample.addToSum(Sum.RANK_CORRELATION, comparison.rankCorrelation());
+                sample.addToSum(Sum.TOP_K_OVERLAP, comparison.topKOverlap());
+                sample.addToSum(Sum.SCORE_DIFFERENCE, comparison.meanDifference());
             }
         }
     }

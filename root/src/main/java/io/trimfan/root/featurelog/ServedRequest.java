@@ -54,7 +54,7 @@ record ServedRequest(
                 .mapToLong(column -> column.getValueSize() + OBJECT_BYTES)
                 .sum();
         for (PartitionResult partition : result.results()) {
-            size += (long) partition.scores().length * Float.BYTES
+            size += (long) Math.max(1, partition.outputs().size()) * partition.scores().length * Float.BYTES
                     + (partition.unscored().size() + 1L) * OBJECT_BYTES;
         }
         return size + estimateHeapBytes(snapshot.user()) + estimateHeapBytes(snapshot.candidates());
@@ -118,15 +118,27 @@ record ServedRequest(
     private void writeScores(JsonGenerator json, int index, List<PartitionResult> versions) throws IOException {
         json.writeArrayFieldStart("_scores");
         for (PartitionResult partition : versions) {
-            float score = partition.scores()[index];
-            json.writeStartObject();
-            json.writeStringField("model", partition.model());
-            json.writeStringField("version", partition.version());
-            json.writeObjectField("score", Float.isNaN(score) ? null : score);
-            json.writeBooleanField("blended", isBlended(partition));
-            json.writeEndObject();
+            if (partition.outputs().isEmpty()) {
+                writeScore(json, partition, null, partition.scores()[index]);
+            }
+            for (Map.Entry<String, float[]> output : partition.outputs().entrySet()) {
+                writeScore(json, partition, output.getKey(), output.getValue()[index]);
+            }
         }
         json.writeEndArray();
+    }
+
+    private void writeScore(JsonGenerator json, PartitionResult partition, @Nullable String output, float score)
+            throws IOException {
+        json.writeStartObject();
+        json.writeStringField("model", partition.model());
+        json.writeStringField("version", partition.version());
+        if (output != null) {
+            json.writeStringField("output", output);
+        }
+        json.writeObjectField("score", Float.isNaN(score) ? null : score);
+        json.writeBooleanField("blended", isBlended(partition));
+        json.writeEndObject();
     }
 
     /** Results of one version have equal scores. The one that the ranking used stands for the others. */

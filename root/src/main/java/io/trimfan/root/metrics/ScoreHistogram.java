@@ -15,13 +15,12 @@ final class ScoreHistogram {
 
     private final AtomicLongArray counts = new AtomicLongArray(UPPER_BOUNDS.length);
 
-    ScoreHistogram(MeterRegistry registry, Tags tags) {
+    ScoreHistogram(MeterRegistry registry, String name, Tags tags) {
         for (int index = 0; index < UPPER_BOUNDS.length; index++) {
             int lastIndex = index;
-            FunctionCounter.builder(
-                            "trimfan.root.sampled.scores", counts, array -> (double) IntStream.rangeClosed(0, lastIndex)
-                                    .mapToLong(array::get)
-                                    .sum())
+            FunctionCounter.builder(name, counts, array -> (double) IntStream.rangeClosed(0, lastIndex)
+                            .mapToLong(array::get)
+                            .sum())
                     .tags(tags.and(
                             "le", Double.isFinite(UPPER_BOUNDS[index]) ? String.valueOf(UPPER_BOUNDS[index]) : "+Inf"))
                     .register(registry);

@@ -14,7 +14,9 @@ import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.RootStatus.VersionStatus;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** The traffic of one model version, from which a canary is compared with the stable version. Thread-safe. */
@@ -32,6 +34,8 @@ public final class VersionMetrics {
     private final Timer latency;
     private final Counter failures;
     private final ScoreHistogram scoreHistogram;
+    private final Function<String, ScoreHistogram> outputHistogramFactory;
+    private final Map<String, ScoreHistogram> histogramByOutput = new ConcurrentHashMap<>();
     private final Map<UnscoredReason, Counter> unscoredCandidates;
     private final RecentSamples recentLatencyMillis = new RecentSamples();
     private final RecentSamples recentScores = new RecentSamples();
@@ -48,7 +52,9 @@ public final class VersionMetrics {
                 .serviceLevelObjectives(LATENCY_BUCKETS)
                 .register(registry);
         failures = registry.counter("trimfan.root.failed.calls", tags);
-        scoreHistogram = new ScoreHistogram(registry, tags);
+        scoreHistogram = new ScoreHistogram(registry, "trimfan.root.sampled.scores", tags);
+        outputHistogramFactory = output ->
+                new ScoreHistogram(registry, "trimfan.root.sampled.output.scores", tags.and("output", output));
         unscoredCandidates =
                 RootMetrics.createCounters(registry, "trimfan.root.unscored.candidates", tags, UnscoredReason.class);
     }
@@ -83,12 +89,24 @@ public final class VersionMetrics {
         for (Unscored unscored : result.unscored()) {
             requireNonNull(unscoredCandidates.get(unscored.reason())).increment();
         }
-        float score = scores.length == 0
-                ? Float.NaN
-                : scores[ThreadLocalRandom.current().nextInt(scores.length)];
-        if (!Float.isNaN(score)) {
-            recentScores.addSample(score);
+        if (scores.length > 0) {
+            recordScores(result, ThreadLocalRandom.current().nextInt(scores.length));
+        }
+    }
+
+    private void recordScores(PartitionResult result, int index) {
+        float score = result.scores()[index];
+        if (Float.isNaN(score)) {
+            return;
+        }
+        recentScores.addSample(score);
+        if (result.outputs().isEmpty()) {
             scoreHistogram.recordScore(score);
+        } else {
+            result.outputs()
+                    .forEach((output, scores) -> histogramByOutput
+                            .computeIfAbsent(output, outputHistogramFactory)
+                            .recordScore(scores[index]));
         }
     }
 

@@ -48,7 +48,7 @@ function createFacts({ leaf_ids, is_on_unused_leaves, features, analysis }) {
 export function createRollout(rollout) {
   const { model, stable_version, canary, analysis } = rollout;
   const checks = analysis.checks.map((check) => [
-    check.name,
+    check.output === undefined ? check.name : `${check.name} of ${check.output}`,
     ...[check.stable, check.canary, check.limit].map((value) => formatNumber(value)),
     createVerdict(check.verdict),
   ]);

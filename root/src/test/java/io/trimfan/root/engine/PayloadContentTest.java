@@ -26,4 +26,27 @@ class PayloadContentTest {
         assertThat(result.unscored())
                 .containsExactly(first, new Unscored(2, UnscoredReason.NON_FINITE_SCORE, null), fourth);
     }
+
+    @Test
+    void candidateWithOneOverflowedOutputIsUnscoredInAll() {
+        Unscored absent = new Unscored(1, UnscoredReason.ENTITY_NOT_FOUND, "ctr");
+        Signature signature = Signature.of(List.of());
+        ScoreReply reply = new ScoreReply(
+                1,
+                "feed",
+                "7",
+                signature.getId(),
+                new float[] {1, 2, 3, Float.POSITIVE_INFINITY},
+                List.of("like", "click"),
+                0,
+                0,
+                0);
+
+        PartitionResult result = new PayloadContent(2, 0, List.of(absent)).createResult("p0", "p0-0", reply, signature);
+
+        assertThat(result.outputs().keySet()).containsExactly("like", "click");
+        assertThat(result.outputs().values())
+                .containsExactly(new float[] {1, Float.NaN, Float.NaN}, new float[] {3, Float.NaN, Float.NaN});
+        assertThat(result.unscored()).containsExactly(absent, new Unscored(2, UnscoredReason.NON_FINITE_SCORE, null));
+    }
 }

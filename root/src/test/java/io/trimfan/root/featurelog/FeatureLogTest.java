@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableMap;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.api.FakeScoringService;
 import io.trimfan.root.featurelog.FeatureLogOptions.Candidates;
 import io.trimfan.root.ranking.Ranking;
+import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.io.IOException;
@@ -59,6 +61,25 @@ class FeatureLogTest {
                 "id":"-1","age":30,"embedding":[0.0,1.0],"_absent":["hour","recent_ids","ctr","is_video","affinity"]}""");
         assertThat(directory.toFile().list()).hasSize(1);
         assertThat(countRequests("WRITTEN")).isEqualTo(2);
+    }
+
+    @Test
+    void eachOutputIsAnElementOfTheScores() throws IOException {
+        ScoreResult result = createResult(4, 6);
+        PartitionResult heads = result.results()
+                .getFirst()
+                .withOutputs(ImmutableMap.of("like", new float[] {1, 2}, "hide", new float[] {3, 4}));
+        try (FeatureLog log = openLog(1, Candidates.ALL)) {
+            submitRequest(
+                    log,
+                    new ScoreResult(
+                            result.requestId(), List.of(heads), List.of(), result.snapshot(), result.timeline()));
+            await().atMost(TIMEOUT).until(() -> writer.getCompletedTaskCount() > 0);
+        }
+
+        assertThat(readLines().getLast()).contains("""
+                "_scores":[{"model":"click","version":"7","output":"like","score":2.0,"blended":false},\
+                {"model":"click","version":"7","output":"hide","score":4.0,"blended":false}]""");
     }
 
     @Test

@@ -21,6 +21,10 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class RankerTest {
+    private static final Topology FEED_TOPOLOGY = Topology.EMPTY
+            .addPartitions(List.of("p0", "p1", "p2"))
+            .assignModel("feed", List.of("p0", "p1"))
+            .assignModel("feed.click", List.of("p2"));
     private static final long[] IDS = {10, 11, 12};
     private static final Map<String, Double> WEIGHTS = Map.of("click", 1.0, "like", 2.5);
     private static final PartitionResult CLICK = createResult("p0", "click", -1, -2, -3);
@@ -103,6 +107,38 @@ class RankerTest {
                 .flatMap(userId -> Ranker.rankCandidates(spec, Topology.EMPTY, userId, IDS, results)
                         .blendedPartitions())
                 .containsExactly("p0", "p1", "p0", "p0");
+    }
+
+    @Test
+    void outputsOfOneModelComeFromOneResult() {
+        RankingSpec spec = RankingSpec.of(
+                Map.of("feed.like", 10.0, "feed.class.0", 1.0, "feed.hide", -100.0), 1L, List.of("feed.hide"), false);
+        List<PartitionResult> results = List.of(
+                createResult("p0", "feed", 0, 0, 0)
+                        .withOutputs(Map.of("like", new float[] {1, 2, 3}, "class.0", new float[] {4, 5, 6})),
+                createResult("p1", "feed", 0, 0, 0)
+                        .withOutputs(Map.of(
+                                "like", new float[] {7, 0, 0}, "class.0", new float[] {8, 0, 0}, "hide", new float[] {
+                                    0.5f, 1, 1
+                                })));
+
+        assertThat(Ranker.rankCandidates(spec, FEED_TOPOLOGY, 0, IDS, results))
+                .isEqualTo(new Ranking(
+                        List.of(new Ranking.Candidate(2, IDS[2], 36)), List.of(), List.of("p0"), List.of("feed.hide")));
+        assertThat(Ranker.rankCandidates(spec, FEED_TOPOLOGY, 1, IDS, results))
+                .isEqualTo(new Ranking(
+                        List.of(new Ranking.Candidate(0, IDS[0], 28)), List.of(), List.of("p1"), List.of()));
+    }
+
+    @Test
+    void outputDoesNotReplaceAMissingModelOfTheSameName() {
+        RankingSpec spec = RankingSpec.of(Map.of("feed.click", 1.0), null, List.of(), false);
+        PartitionResult feed =
+                createResult("p0", "feed", 0, 0, 0).withOutputs(Map.of("click", new float[3], "like", new float[3]));
+
+        assertThat(Ranker.rankCandidates(spec, FEED_TOPOLOGY, 0, IDS, List.of(feed))
+                        .missingModels())
+                .containsExactly("feed.click");
     }
 
     private static Ranking rankResults(List<String> optionalModels, PartitionResult... results) {

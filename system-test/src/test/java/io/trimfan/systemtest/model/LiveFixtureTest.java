@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.model;
 
+import static io.trimfan.systemtest.model.JsonScores.readScores;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Floats;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.model.testing.ModelFixture;
@@ -109,12 +109,12 @@ class LiveFixtureTest {
         cluster.runCommand(arguments.toArray());
 
         JsonNode scores = deployAndScore(version, dataSet.candidateIds(), /* debug= */ false)
-                .at("/results/0/scores");
+                .at("/results/0");
 
-        fixture.assertPredictions(toFloats(scores));
-        assertThat(toFloats(scoreOffline(fixture, fixture.getRowsFile(), /* raw= */ false)))
-                .isEqualTo(toFloats(scores));
-        fixture.assertRawScores(toFloats(scoreOffline(fixture, fixture.getRowsFile(), /* raw= */ true)));
+        fixture.assertPredictions(readScores(scores));
+        assertThat(readScores(scoreOffline(fixture, fixture.getRowsFile(), /* raw= */ false)))
+                .isEqualTo(readScores(scores));
+        fixture.assertRawScores(readScores(scoreOffline(fixture, fixture.getRowsFile(), /* raw= */ true)));
         JsonNode summary = inspectModel(fixture);
         assertThat(summary.get("signature_id").asText())
                 .isEqualTo(fixture.importModel().getSignature().getId().toString());
@@ -136,7 +136,8 @@ class LiveFixtureTest {
                 .map(JsonNode::toString)
                 .collect(joining("\n"));
 
-        JsonNode scores = scoreOffline(SAMPLE_FIXTURE, cluster.writeFile("debug.jsonl", rows), /* raw= */ false);
+        JsonNode scores = scoreOffline(SAMPLE_FIXTURE, cluster.writeFile("debug.jsonl", rows), /* raw= */ false)
+                .get("scores");
 
         assertThat(scores).map(JsonNode::isNull).containsExactly(false, true, false);
         assertThat(scores).isEqualTo(response.at("/results/0/scores"));
@@ -152,9 +153,10 @@ class LiveFixtureTest {
 
     @Test
     void publishRefusesUnsupportedModels() {
-        Path multiclassFile = ModelFixture.of("synthetic/lgb-multiclass").getModelFile();
-        cluster.tryCommand("model", "publish", "refused", multiclassFile, "--version=1")
-                .assertFailure("3 outputs per row");
+        Path multiTargetFile =
+                ModelFixture.of("synthetic/xgb3-refused-multi-quantile").getModelFile();
+        cluster.tryCommand("model", "publish", "refused", multiTargetFile, "--version=1")
+                .assertFailure("outputs per row");
         Path linearFile = cluster.writeFile("linear.json", """
                 {"format":"linear","terms":[{"feature":"height","weight":1}]}""");
         cluster.tryCommand("model", "publish", "refused", linearFile, "--version=1")
@@ -198,8 +200,7 @@ class LiveFixtureTest {
     }
 
     private static JsonNode scoreOffline(ModelFixture fixture, Path rowsFile, boolean raw) throws IOException {
-        return runOffline("score", fixture, "--input=" + rowsFile, "--raw=" + raw)
-                .get("scores");
+        return runOffline("score", fixture, "--input=" + rowsFile, "--raw=" + raw);
     }
 
     private static JsonNode runOffline(String command, ModelFixture fixture, String... flags) throws IOException {
@@ -212,10 +213,5 @@ class LiveFixtureTest {
 
     private static List<String> toFlags(ImportOptions options) {
         return Splitter.on(' ').omitEmptyStrings().splitToList(options.toString());
-    }
-
-    private static float[] toFloats(JsonNode scores) {
-        assertThat(scores).allMatch(JsonNode::isNumber);
-        return Floats.toArray(scores.valueStream().map(JsonNode::floatValue).toList());
     }
 }

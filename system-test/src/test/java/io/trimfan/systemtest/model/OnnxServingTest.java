@@ -2,28 +2,34 @@ package io.trimfan.systemtest.model;
 
 import static io.trimfan.model.testing.OnnxFixture.CATALOG_FILE;
 import static io.trimfan.model.testing.OnnxFixture.ROWS_FILE;
+import static io.trimfan.systemtest.model.JsonScores.readScores;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Floats;
+import io.trimfan.api.v1.Output;
+import io.trimfan.api.v1.RankedCandidate;
+import io.trimfan.api.v1.Ranking;
+import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.api.v1.ScoreResponse;
+import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.Json;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.model.testing.ModelFixture;
 import io.trimfan.model.testing.OnnxFixture;
 import io.trimfan.model.testing.ScoreAssertions;
+import io.trimfan.node.Role;
 import io.trimfan.systemtest.Cli;
 import io.trimfan.systemtest.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,17 +54,7 @@ class OnnxServingTest {
     @Test
     void clusterEqualsModelScoreAfterVerification() {
         for (String name : List.of("deep_interest.dynamo", "freshness.legacy")) {
-            OnnxFixture fixture = new OnnxFixture(name);
-            cluster.runCommand(
-                    "model",
-                    "publish",
-                    "ranker",
-                    fixture.getModelFile(),
-                    "--version",
-                    name,
-                    "--verify",
-                    ROWS_FILE,
-                    fixture.getExpectedFile());
+            OnnxFixture fixture = publishFixture(name);
             JsonNode scores = deployAndScore(name).at("/results/0/scores");
             assertThat(scores).hasSize(ROW_COUNT).allMatch(JsonNode::isNumber);
             assertThat(scores)
@@ -121,22 +117,92 @@ class OnnxServingTest {
     }
 
     @Test
-    void networkWithSeveralOutputsIsScoredOfflineButNotPublished() throws IOException {
-        OnnxFixture fixture = new OnnxFixture("mlp.dynamo");
-        JsonNode result = scoreOffline(fixture.getModelFile(), CATALOG_FILE, ROWS_FILE);
-        assertThat(result.fieldNames()).toIterable().containsExactly("outputs");
+    void bothApisReturnEveryOutputOrTheSelectedOnes() throws IOException {
+        OnnxFixture fixture = publishFixture("mlp.dynamo");
+        JsonNode expected = scoreOffline(fixture.getModelFile(), CATALOG_FILE, ROWS_FILE);
+        ScoreAssertions.assertClose(readScores(expected), fixture.readExpectedScores(), 1e-6);
+
+        JsonNode result = deployAndScore("mlp.dynamo").at("/results/0");
         assertThat(result.get("outputs").fieldNames()).toIterable().containsExactly("click", "save", "hide");
-        ScoreAssertions.assertClose(readOutputs(result), fixture.readExpectedScores(), 1e-6);
-        cluster.tryCommand("model", "publish", "ranker", fixture.getModelFile(), "--version=heads")
-                .assertFailure("3 outputs per row, [click, save, hide]");
+        assertThat(readScores(result)).isEqualTo(readScores(expected));
+
+        ScoreResponse response = ScoringGrpc.newBlockingStub(cluster.openChannel("r0", Role.SCORE))
+                .score(ScoreRequest.newBuilder()
+                        .setUserId(1)
+                        .addAllCandidateIds(List.of(3L, -1L, 1L))
+                        .setDeadlineMs(10_000)
+                        .addAllOutputs(List.of("ranker.hide", "ranker.click"))
+                        .setRanking(Ranking.newBuilder().putWeights("ranker.save", 2))
+                        .build());
+        assertThat(response.getResults(0).getScoresList()).isEmpty();
+        assertThat(response.getResults(0).getOutputsList()).map(Output::getName).containsExactly("click", "hide");
+        for (Output output : response.getResults(0).getOutputsList()) {
+            JsonNode scores = expected.get("outputs").get(output.getName());
+            assertThat(output.getScoresList())
+                    .containsExactly(
+                            scores.get(2).floatValue(), Float.NaN, scores.get(0).floatValue());
+        }
+        assertThat(response.getRankedList())
+                .map(RankedCandidate::getScore)
+                .containsExactlyInAnyOrder(
+                        2.0 * expected.at("/outputs/save/2").floatValue(),
+                        2.0 * expected.at("/outputs/save/0").floatValue());
+
+        assertThat(cluster.runCommand("score", "--user=1", "--candidates=1", "--outputs=ranker.save")
+                        .stdout())
+                .contains("p0:ranker@mlp.dynamo save")
+                .doesNotContain("click");
+        for (String flag : List.of("--outputs=ranker.like", "--weights=ranker.like=1", "--weights=ranker=1")) {
+            cluster.tryCommand("score", "--user=1", "--candidates=1", flag)
+                    .assertFailure("400", "has the outputs [click, save, hide]");
+        }
+        cluster.tryCommand("score", "--user=1", "--candidates=1", "--outputs=click")
+                .assertFailure("400", "expected MODEL.OUTPUT");
+        assertThat(cluster.readMetric(
+                        "r0", "trimfan_root_sampled_output_scores_total", "output=\"hide\"", "le=\"+Inf\""))
+                .isPositive();
     }
 
     @Test
-    void multiClassModelIsScoredOffline() throws IOException {
-        ModelFixture fixture = ModelFixture.of("synthetic/lgb-multiclass");
-        JsonNode result = scoreOffline(fixture.getModelFile(), fixture.getCatalogFile(), fixture.getRowsFile());
-        assertThat(result.get("outputs").fieldNames()).toIterable().containsExactly("class.0", "class.1", "class.2");
-        fixture.assertPredictions(readOutputs(result));
+    void canaryMayAddOutputsButRemovesThemOnlyOnRequest() {
+        // Their outputs are click, save and hide; click and save; and one score.
+        List.of("mlp.legacy", "dcn_mmoe.legacy", "two_tower.legacy").forEach(OnnxServingTest::publishFixture);
+        deployAndScore("dcn_mmoe.legacy");
+        startCanary("two_tower.legacy").assertFailure("one unnamed output", "[click, save]", "--allow-output-change");
+        startCanary("mlp.legacy").assertSuccess();
+        cluster.runCommand("rollout", "promote", "ranker", "--force");
+
+        startCanary("dcn_mmoe.legacy", "--shadow").assertSuccess();
+        startCanary("dcn_mmoe.legacy").assertFailure("[click, save, hide]", "--allow-output-change");
+        startCanary("dcn_mmoe.legacy", "--allow-output-change").assertSuccess();
+
+        awaitVersion("dcn_mmoe.legacy");
+        cluster.tryCommand("score", "--user=1", "--candidates=1", "--weights=ranker.hide=1")
+                .assertFailure("version dcn_mmoe.legacy", "[click, save]");
+        assertThat(cluster.tryCommand("rollout", "analyze", "ranker").stdout()).contains("dcn_mmoe.legacy save");
+        cluster.runCommand("rollout", "rollback", "ranker");
+    }
+
+    private static Cli.Result startCanary(String version, String... flags) {
+        return cluster.tryCommand(Stream.concat(
+                        Stream.of("rollout", "start", "ranker", "--version", version, "--user-percent=100"),
+                        Stream.of(flags))
+                .toArray());
+    }
+
+    private static OnnxFixture publishFixture(String name) {
+        OnnxFixture fixture = new OnnxFixture(name);
+        cluster.runCommand(
+                "model",
+                "publish",
+                "ranker",
+                fixture.getModelFile(),
+                "--version",
+                name,
+                "--verify",
+                ROWS_FILE,
+                fixture.getExpectedFile());
+        return fixture;
     }
 
     private static void loadRows(Scope scope, List<String> lines) throws IOException {
@@ -164,6 +230,10 @@ class OnnxServingTest {
 
     private static JsonNode deployAndScore(String version) {
         cluster.runCommand("model", "deploy", "ranker", "--version", version, "--partitions=p0", "--force");
+        return awaitVersion(version);
+    }
+
+    private static JsonNode awaitVersion(String version) {
         String request = "{\"user_id\":1,\"candidate_ids\":%s,\"deadline_ms\":10000,\"debug\":true}"
                 .formatted(IntStream.rangeClosed(1, ROW_COUNT).boxed().toList());
         return await().atMost(TestCluster.TIMEOUT)
@@ -177,17 +247,5 @@ class OnnxServingTest {
         return Cli.runCommand("model", "score", modelFile, "--catalog", catalogFile, "--input", rowsFile, "--json")
                 .assertSuccess()
                 .parseJson();
-    }
-
-    /** Returns each row's outputs, row by row. */
-    private static float[] readOutputs(JsonNode result) {
-        List<JsonNode> columns = result.get("outputs").valueStream().toList();
-        List<Float> scores = new ArrayList<>();
-        for (int row = 0; row < columns.getFirst().size(); row++) {
-            for (JsonNode column : columns) {
-                scores.add(column.get(row).floatValue());
-            }
-        }
-        return Floats.toArray(scores);
     }
 }

@@ -3,8 +3,10 @@ package io.trimfan.systemtest.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Floats;
 import io.trimfan.core.Json;
 import io.trimfan.systemtest.Cli;
 import io.trimfan.systemtest.TestCluster;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,8 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the shell commands in the example's two READMEs, as they are written there. */
-class LearningToRankExampleTest {
+/** Runs the shell commands in the examples' READMEs, as they are written there. */
+class ExampleTest {
     private static final Path PROJECT_DIRECTORY = Path.of("..");
     private static final Path EXAMPLE_DIRECTORY = PROJECT_DIRECTORY.resolve("examples/learning-to-rank");
     private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
@@ -38,6 +41,8 @@ class LearningToRankExampleTest {
     private record RankedPost(int index, long candidateId, double score) {}
 
     private record Feed(List<RankedPost> ranked) {}
+
+    private record HeadFeed(String version, List<RankedPost> ranked, Map<String, float[]> outputs) {}
 
     @TempDir
     Path temporaryDirectory;
@@ -91,6 +96,40 @@ class LearningToRankExampleTest {
                 .map(line -> Json.parse(line.getBytes(UTF_8), Feed.class, "output line"))
                 .containsExactly(expected, expected);
         assertThat(output).containsSubsequence("max_score_distance", "The rollout was rejected.", "rollback");
+    }
+
+    @Test
+    void multiTaskCommandsRankByHeadsBeforeAndAfterTheRollout() throws IOException, InterruptedException {
+        Path directory = PROJECT_DIRECTORY.resolve("examples/multi-task");
+
+        String output = runReadmeCommands(directory);
+
+        List<HeadFeed> feeds = output.lines()
+                .filter(line -> line.startsWith("{\"version\""))
+                .map(line -> Json.parse(line.getBytes(UTF_8), HeadFeed.class, "output line"))
+                .toList();
+        assertThat(feeds).map(HeadFeed::version).containsExactly("1", "2");
+        assertThat(output).contains("mean_dwell_s");
+        for (HeadFeed feed : feeds) {
+            List<float[]> heads =
+                    Files.readAllLines(directory.resolve("feed-%s-predictions.jsonl".formatted(feed.version())))
+                            .stream()
+                            .map(line -> Json.parse(line.getBytes(UTF_8), float[].class, "predictions"))
+                            .toList();
+            List<Double> sums = Lists.transform(heads, row -> row[0] + 2.5 * row[1] - 10.0 * row[2]);
+            assertThat(feed.ranked())
+                    .map(RankedPost::index)
+                    .isEqualTo(IntStream.range(0, sums.size())
+                            .boxed()
+                            .sorted(Comparator.comparingDouble(index -> -sums.get(index)))
+                            .limit(5)
+                            .toList());
+            assertThat(feed.ranked())
+                    .allSatisfy(post -> assertThat(post.score()).isCloseTo(sums.get(post.index()), within(1e-5)));
+            assertThat(feed.outputs()).containsOnlyKeys("hide");
+            assertThat(feed.outputs().get("hide"))
+                    .containsExactly(Floats.toArray(Lists.transform(heads, row -> row[2])), within(1e-6f));
+        }
     }
 
     private String runReadmeCommands(Path directory) throws IOException, InterruptedException {
