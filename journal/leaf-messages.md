@@ -41,8 +41,8 @@ These are single runs with fewer partitions than the main job. CPU time did not 
 
 ## Decision
 
-**Lanes are packed, and batches are off.** `-Dtrimfan.batchIntervalMicros=7500` on a root turns them on. A leaf answers the frames
-of one read with one write in either case.
+**Lanes are packed, and batches were left off.** A leaf answers the frames of one read with one write in either case.
+[Another design of batches](request-batches.md) has since become the default.
 
 ## Wrong guesses
 

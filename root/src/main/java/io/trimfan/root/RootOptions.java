@@ -23,10 +23,14 @@ public record RootOptions(
         int cacheMegabytes,
         boolean trimming,
         RowReuse rowReuse,
+        int maxBatchWaitMillis,
         CongestionControl congestionControl,
         @Nullable URI otlpEndpoint,
         @Nullable FeatureLogOptions featureLog) {
     public RootOptions {
+        if (maxBatchWaitMillis < 0) {
+            throw invalidArgument("max-batch-wait-ms=%d, expected at least 0", maxBatchWaitMillis);
+        }
         long heapMegabytes = Runtime.getRuntime().maxMemory() >> 20;
         if (cacheMegabytes < 0 || cacheMegabytes > heapMegabytes * 3 / 4) {
             throw invalidArgument(

@@ -99,6 +99,7 @@ public final class RootServer implements AutoCloseable {
                 (long) options.cacheMegabytes() << 20,
                 options.trimming(),
                 options.trimming() && options.rowReuse().isEnabled(node.isLoopback()),
+                Duration.ofMillis(options.maxBatchWaitMillis()),
                 new SplittableRandom().nextLong());
         engine = new ScoringEngine(
                 settings,

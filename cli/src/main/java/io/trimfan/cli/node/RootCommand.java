@@ -4,6 +4,7 @@ import io.trimfan.cli.node.NodeFlags.Switch;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.root.RootOptions;
 import io.trimfan.root.RootServer;
+import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.RowReuse;
 import java.net.URI;
 import java.util.concurrent.Callable;
@@ -42,6 +43,13 @@ public final class RootCommand implements Callable<Integer> {
     private RowReuse rowReuse = RowReuse.AUTO;
 
     @Option(
+            names = "--max-batch-wait-ms",
+            paramLabel = "N",
+            description =
+                    "The longest that a request waits under load, so that several share each message to a leaf. 0 lowers the latency, and costs CPU time. Default: 15.")
+    private int maxBatchWaitMillis = EngineSettings.DEFAULT_MAX_BATCH_WAIT_MILLIS;
+
+    @Option(
             names = "--congestion-control",
             paramLabel = "NAME",
             description = "The TCP algorithm of leaf and client connections on Linux, or 'system'. Default: reno.")
@@ -64,6 +72,7 @@ public final class RootCommand implements Callable<Integer> {
                 cacheMegabytes,
                 trimming == Switch.ON,
                 rowReuse,
+                maxBatchWaitMillis,
                 congestionControl.equals("system")
                         ? CongestionControl.SYSTEM
                         : new CongestionControl(congestionControl),

@@ -5,16 +5,27 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import io.trimfan.node.Credentials;
+import java.time.Duration;
 
 /**
  * The configuration of a {@link ScoringEngine}.
  *
  * @param trimming false sends every feature to every leaf, to measure what trimming saves
  * @param usesIndex whether the index may be filled, so that it must know of the root's writes
+ * @param maxBatchWait the longest that a request waits for others to share its messages
  * @param seed determines request IDs and the random part of replica choice
  */
 public record EngineSettings(
-        String rootId, Credentials credentials, long cacheBytes, boolean trimming, boolean usesIndex, long seed) {
+        String rootId,
+        Credentials credentials,
+        long cacheBytes,
+        boolean trimming,
+        boolean usesIndex,
+        Duration maxBatchWait,
+        long seed) {
+    public static final int DEFAULT_MAX_BATCH_WAIT_MILLIS = 15;
+    public static final Duration DEFAULT_MAX_BATCH_WAIT = Duration.ofMillis(DEFAULT_MAX_BATCH_WAIT_MILLIS);
+
     /** Returns the number that ends the root's ID, as in a StatefulSet's pod names, or else a hash of the ID. */
     int getRootOrdinal() {
         String digits = rootId.substring(

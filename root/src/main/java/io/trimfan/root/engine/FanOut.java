@@ -9,13 +9,13 @@ import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.replica.LeafConnection;
+import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one snapshot to every target partition, and collects the answers until all are in or the response is due. */
-final class FanOut implements PartitionCall.Listener {
+final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
 
     private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
@@ -47,7 +47,12 @@ final class FanOut implements PartitionCall.Listener {
     private final Listener listener;
     private final PayloadFactory payloads;
     private final CallContext callContext;
-    private final List<PartitionCall> calls = new ArrayList<>();
+    private final List<PartitionTarget> targets;
+    private final List<PartitionCall> calls;
+    private final long readyNanos;
+
+    /** Grouped by signature, so that each payload is built once, and leaves before the next one is built. */
+    private final Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
 
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
@@ -56,14 +61,24 @@ final class FanOut implements PartitionCall.Listener {
     private long quartileLatencyNanos;
 
     private long lastSendNanos;
+    private long sendNanos;
 
     private boolean finished;
 
-    FanOut(EngineContext context, Worker worker, FanOutInput input, FeatureSnapshot snapshot, Listener listener) {
+    FanOut(
+            EngineContext context,
+            Worker worker,
+            FanOutInput input,
+            List<PartitionTarget> targets,
+            FeatureSnapshot snapshot,
+            Listener listener) {
         this.context = context;
         this.worker = worker;
         this.input = input;
+        this.targets = targets;
         this.listener = listener;
+        calls = new ArrayList<>(targets.size());
+        readyNanos = worker.scheduler().getNanoTime();
         payloads = new PayloadFactory(worker, snapshot, input.resident());
         callContext = new CallContext(
                 context,
@@ -73,22 +88,35 @@ final class FanOut implements PartitionCall.Listener {
                 new FrameSender(context.metrics(), worker.scheduler(), input));
     }
 
-    /** Selects each partition's leaf, and returns what sends the frames. Failures go to the listener. */
-    Runnable planSends(List<PartitionTarget> targets) {
+    @Override
+    public void planSends(long batchSeed) {
+        long replicaSeed = input.replicaSeed().orElse(batchSeed);
         startNanos = getNanoTime();
         lastSendNanos = startNanos;
         pendingCount = targets.size();
+        context.metrics().recordStage(Stage.BATCH, startNanos - readyNanos);
         for (PartitionTarget target : targets) {
-            calls.add(new PartitionCall(
-                    callContext, target, worker.connections().getReplicaSet(target.partition()), this));
+            ReplicaSet replicas = worker.connections().getReplicaSet(target.partition());
+            calls.add(new PartitionCall(callContext, target, replicas, replicaSeed, this));
         }
-        // Grouped by signature, so that each payload is built once, and leaves before the next one is built.
-        Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
-        runStep(() -> selectConnections(sendsBySignature));
-        return () -> runStep(() -> sendFirstAttempts(sendsBySignature.values()));
+        runStep(this::selectConnections);
     }
 
-    private void selectConnections(Map<Signature, List<Runnable>> sendsBySignature) {
+    @Override
+    public void sendFrames() {
+        runStep(this::sendFirstAttempts);
+    }
+
+    @Override
+    public void awaitAnswers(long sentNanos) {
+        if (!finished) {
+            lastSendNanos = sentNanos;
+            context.metrics().recordStage(Stage.LAST_SEND, sentNanos - startNanos);
+            scheduleCheck(sentNanos + HedgePolicy.MIN_DELAY_NANOS);
+        }
+    }
+
+    private void selectConnections() {
         if (input.responseDueNanos() - startNanos <= 0) {
             finish();
             return;
@@ -120,22 +148,23 @@ final class FanOut implements PartitionCall.Listener {
                 && !payloads.hasRows(signature);
     }
 
-    private void sendFirstAttempts(Collection<List<Runnable>> sendGroups) {
+    private void sendFirstAttempts() {
+        long beginNanos = getNanoTime();
         try {
-            worker.connector().sendConcurrently(() -> sendGroups.forEach(sends -> sends.forEach(Runnable::run)));
+            worker.connector()
+                    .sendConcurrently(() -> sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run)));
         } finally {
             // Hedges are rare, so they build their payload again.
             payloads.releaseLatestPayload();
         }
         if (!finished) {
-            lastSendNanos = getNanoTime();
-            worker.load()
-                    .recordSends(
-                            lastSendNanos - startNanos,
-                            callContext.frames().getSentBytes() / Math.max(1, calls.size()));
-            context.metrics().recordStage(Stage.LAST_SEND, lastSendNanos - startNanos);
-            scheduleCheck(HedgePolicy.MIN_DELAY_NANOS);
+            sendNanos = getNanoTime() - beginNanos;
+            worker.load().recordSends(sendNanos, getMeanFrameBytes());
         }
+    }
+
+    private long getMeanFrameBytes() {
+        return callContext.frames().getSentBytes() / Math.max(1, calls.size());
     }
 
     /** A signature that was unknown at the fetch may read a group that the snapshot's cached rows lack, or have stale values of. */
@@ -186,10 +215,9 @@ final class FanOut implements PartitionCall.Listener {
         return worker.scheduler().getNanoTime();
     }
 
-    private void scheduleCheck(long delayNanos) {
-        long nowNanos = getNanoTime();
-        long checkNanos = nowNanos + Math.min(delayNanos, input.responseDueNanos() - nowNanos);
-        timer = worker.scheduler().schedule(checkNanos - nowNanos, () -> runStep(() -> checkProgress(checkNanos)));
+    private void scheduleCheck(long dueNanos) {
+        long checkNanos = dueNanos - input.responseDueNanos() < 0 ? dueNanos : input.responseDueNanos();
+        timer = worker.scheduler().schedule(checkNanos - getNanoTime(), () -> runStep(() -> checkProgress(checkNanos)));
     }
 
     // Lateness is judged as of the scheduled time, since only the answers that had arrived by then are sure to be read.
@@ -198,7 +226,7 @@ final class FanOut implements PartitionCall.Listener {
             finish();
             return;
         }
-        scheduleCheck(Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
+        scheduleCheck(getNanoTime() + Math.max(MIN_CHECK_INTERVAL_NANOS, (checkNanos - lastSendNanos) / 8));
         boolean hasCapacity = context.admission().allowsHedges();
         boolean isDelayShared = isDelayShared(checkNanos);
         // Without overload, silence in most partitions means that their leaves share a failed machine.
@@ -231,8 +259,10 @@ final class FanOut implements PartitionCall.Listener {
         List<PartitionResult> results = new ArrayList<>(calls.size());
         ImmutableLongArray.Builder answerNanos = ImmutableLongArray.builder(calls.size());
         List<MissingPartition> missingPartitions = new ArrayList<>();
+        long longestStepNanos = sendNanos;
         for (PartitionCall call : calls) {
             call.recordOutcome();
+            longestStepNanos = Math.max(longestStepNanos, call.getScoringNanos());
             PartitionResult result = call.getResult();
             if (result != null) {
                 results.add(result);
@@ -241,8 +271,12 @@ final class FanOut implements PartitionCall.Listener {
                 missingPartitions.add(call.toMissingPartition());
             }
         }
-        Timeline timeline =
-                new Timeline(input.fetchNanos(), startNanos, lastSendNanos, getNanoTime(), answerNanos.build());
+        long endNanos = getNanoTime();
+        if (callContext.frames().getSentBytes() > 0) {
+            worker.batcher().recordCost(getMeanFrameBytes(), longestStepNanos, endNanos - lastSendNanos);
+            context.metrics().recordStage(Stage.GATHER, endNanos - lastSendNanos);
+        }
+        Timeline timeline = new Timeline(input.fetchNanos(), readyNanos, lastSendNanos, endNanos, answerNanos.build());
         ScoreResult result = new ScoreResult(
                 HexFormat.of().toHexDigits(input.requestId()),
                 results,

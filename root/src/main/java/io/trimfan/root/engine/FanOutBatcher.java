@@ -1,71 +1,98 @@
 package io.trimfan.root.engine;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
+import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a worker's fan-outs in batches. A batch goes to one set of leaves, in one write each, so it costs as many messages as one
  * request. Only the worker's thread accesses it.
  */
 final class FanOutBatcher {
-    /**
-     * The least time between two batches. By default there is none, so a batch has one fan-out: 7,500 microseconds saved at most 8%
-     * of the CPU time, and added 2 to 16 ms to the median latency. Set it where messages cost far more than bytes. See
-     * journal/leaf-messages.md.
-     */
-    static final long INTERVAL_NANOS = MICROSECONDS.toNanos(Long.getLong("trimfan.batchIntervalMicros", 0));
-
-    /** A fan-out that is ready to start. */
+    /** A fan-out that is ready to start. A batch calls each method on all members before the next. None throws. */
     interface Member {
-        /** Selects the leaves, and returns what sends their frames. Neither throws. */
-        Runnable planSends();
+        /** Selects the leaves. No member has sent anything yet, so all see the same load, and select the same leaves. */
+        void planSends(long batchSeed);
+
+        void sendFrames();
+
+        /** Starts waiting for the answers. The batch's last frame left at {@code sentNanos}. */
+        void awaitAnswers(long sentNanos);
     }
 
     private final Scheduler scheduler;
     private final Connector connector;
     private final RandomGenerator random;
-    private final long intervalNanos;
+    private final BatchPolicy policy;
+    private final WorkerLoad load;
+    private final RootMetrics metrics;
     private final List<Member> members = new ArrayList<>();
-    private long nextBatchNanos;
-    private long replicaSeed;
+    private Scheduler.@Nullable ScheduledTask timer;
+    private long dueNanos;
 
-    FanOutBatcher(Scheduler scheduler, Connector connector, RandomGenerator random, long intervalNanos) {
-        this.scheduler = scheduler;
-        this.connector = connector;
+    FanOutBatcher(
+            WorkerRuntime runtime, RandomGenerator random, BatchPolicy policy, WorkerLoad load, RootMetrics metrics) {
+        scheduler = runtime.scheduler();
+        connector = runtime.connector();
+        this.metrics = metrics;
         this.random = random;
-        this.intervalNanos = intervalNanos;
-        nextBatchNanos = scheduler.getNanoTime();
+        this.policy = policy;
+        this.load = load;
     }
 
-    /** Returns the random part of a request's choice of leaves. Requests that start between the same two batches share it. */
-    long drawReplicaSeed() {
-        return intervalNanos == 0 ? random.nextLong() : replicaSeed;
-    }
-
-    void addMember(Member member) {
+    /** Starts {@code member}, which has {@code frameCount} frames, now or within a fraction of its remaining time. */
+    void addMember(Member member, int frameCount, long responseDueNanos) {
+        long nowNanos = scheduler.getNanoTime();
+        policy.recordArrival(frameCount, load.getRequestCount(), nowNanos);
+        long waitNanos = policy.computeWindowNanos(responseDueNanos - nowNanos);
+        int maxSize = policy.computeMaxSize(waitNanos);
+        load.setBatchSize(maxSize);
         members.add(member);
-        if (members.size() == 1) {
-            long waitNanos = nextBatchNanos - scheduler.getNanoTime();
-            if (waitNanos <= 0) {
-                startBatch();
-            } else {
-                scheduler.schedule(waitNanos, this::startBatch);
-            }
+        if (members.size() >= maxSize) {
+            startBatch();
+        } else if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
+            cancelTimer();
+            dueNanos = nowNanos + waitNanos;
+            timer = scheduler.schedule(waitNanos, this::startBatch);
         }
     }
 
+    /** Starts {@code member} now, in a batch of its own. */
+    void startAlone(Member member) {
+        startMembers(List.of(member));
+    }
+
+    /** See {@link BatchPolicy#recordCost}. */
+    void recordCost(long frameBytes, long longestStepNanos, long gatherNanos) {
+        policy.recordCost(frameBytes, longestStepNanos, gatherNanos);
+    }
+
     private void startBatch() {
-        nextBatchNanos = scheduler.getNanoTime() + intervalNanos;
-        replicaSeed = intervalNanos == 0 ? 0 : random.nextLong();
-        // All members select before any sends, so that they see the same load and select the same leaves.
+        cancelTimer();
         List<Member> batch = List.copyOf(members);
         members.clear();
-        List<Runnable> sends = batch.stream().map(Member::planSends).toList();
-        connector.deferWrites(() -> sends.subList(0, sends.size() - 1).forEach(Runnable::run), sends.getLast());
+        metrics.recordBatch();
+        startMembers(batch);
+    }
+
+    private void startMembers(List<Member> batch) {
+        long batchSeed = random.nextLong();
+        batch.forEach(member -> member.planSends(batchSeed));
+        connector.deferWrites(
+                () -> batch.subList(0, batch.size() - 1).forEach(Member::sendFrames), batch.getLast()::sendFrames);
+        // One time for all, so that their timers share each wake-up.
+        long sentNanos = scheduler.getNanoTime();
+        batch.forEach(member -> member.awaitAnswers(sentNanos));
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
     }
 }

@@ -43,6 +43,7 @@ final class PartitionCall implements Attempt.Listener {
     private final CallContext context;
     private final PartitionTarget target;
     private final ReplicaSet replicas;
+    private final long replicaSeed;
     private final Listener listener;
     private final List<Attempt> attempts = new ArrayList<>(2);
     private @Nullable PartitionResult result;
@@ -55,10 +56,12 @@ final class PartitionCall implements Attempt.Listener {
     private int resendCount;
     private boolean done;
 
-    PartitionCall(CallContext context, PartitionTarget target, ReplicaSet replicas, Listener listener) {
+    PartitionCall(
+            CallContext context, PartitionTarget target, ReplicaSet replicas, long replicaSeed, Listener listener) {
         this.context = context;
         this.target = target;
         this.replicas = replicas;
+        this.replicaSeed = replicaSeed;
         this.listener = listener;
     }
 
@@ -69,6 +72,10 @@ final class PartitionCall implements Attempt.Listener {
 
     long getAnswerNanos() {
         return answerNanos;
+    }
+
+    int getScoringNanos() {
+        return scoringNanos;
     }
 
     MissingPartition toMissingPartition() {
@@ -286,7 +293,7 @@ final class PartitionCall implements Attempt.Listener {
                 attempts.isEmpty(),
                 context.input().resident().getResidentCount() > 0,
                 context.input().includesPaused(),
-                context.input().replicaSeed(),
+                replicaSeed,
                 nowNanos);
     }
 

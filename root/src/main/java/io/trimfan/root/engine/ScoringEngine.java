@@ -100,6 +100,9 @@ public final class ScoringEngine implements ScoringService {
             if (workers.isEmpty()) {
                 connections.setCatalogRelay(catalogRelay);
             }
+            WorkerLoad load = new WorkerLoad(clock.getAsLong());
+            BatchPolicy policy = new BatchPolicy(
+                    settings.maxBatchWait().toNanos(), context.admission()::getLimit, clock.getAsLong());
             workers.add(new Worker(
                     runtime.scheduler(),
                     runtime.connector(),
@@ -107,9 +110,9 @@ public final class ScoringEngine implements ScoringService {
                     new Projector(),
                     new ResidentEncoder(),
                     random,
-                    new FanOutBatcher(runtime.scheduler(), runtime.connector(), random, FanOutBatcher.INTERVAL_NANOS),
+                    new FanOutBatcher(runtime, random, policy, load, context.metrics()),
                     new StepQueue(runtime.scheduler()),
-                    new WorkerLoad(clock.getAsLong())));
+                    load));
             connections.start();
         }
     }

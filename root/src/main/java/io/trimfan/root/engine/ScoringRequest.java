@@ -20,10 +20,14 @@ import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its worker: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
@@ -55,7 +59,7 @@ final class ScoringRequest implements FanOut.Listener {
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private boolean includesPaused;
-    private long replicaSeed;
+    private OptionalLong replicaSeed = OptionalLong.empty();
     private @Nullable FanOutInput input;
     private long fetchNanos;
     private @Nullable String fetchError;
@@ -105,7 +109,6 @@ final class ScoringRequest implements FanOut.Listener {
                 targets,
                 context.view().getCanaries().assignRequest(query.userId(), requestId),
                 context.view().getTopology());
-        replicaSeed = getWorker().batcher().drawReplicaSeed();
         fetchNanos = getNanoTime();
         includesPaused = context.pausedLeafShare().trySelectRequest(requestId, fetchNanos);
         if (permit.needsSample()) {
@@ -138,37 +141,44 @@ final class ScoringRequest implements FanOut.Listener {
                         }));
     }
 
-    /** Predicts which of the partitions that read stored candidate features get resident frames. */
+    /** Predicts which of the partitions that read stored candidate features get resident frames. Sets {@link #replicaSeed} if that depends on the choice of replicas. */
     private Residency predictResidency(ResidentRows resident, long nowNanos) {
         if (resident.getResidentCount() == 0) {
             return Residency.NONE;
         }
         ResidentEncoder encoder = getWorker().residentEncoder();
+        int rowCount = query.candidateIds().length;
+        Map<Signature, Boolean> savingsBySignature = new HashMap<>();
+        Predicate<Signature> savesBytes = signature -> savingsBySignature.computeIfAbsent(
+                signature, _ -> encoder.savesBytes(signature, query.features(), rowCount, resident.getResidentCount()));
+        Predicate<Signature> needsPlainFrame =
+                signature -> !savesBytes.test(signature) && encoder.readsStoredFeatures(signature, query.features());
         boolean hasResidentFrame = false;
         boolean hasPlainFrame = false;
         for (PartitionTarget target : targets) {
             ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
-            // The fan-out selects with the same seed, so it differs only if a leaf's load or health changes during the
-            // fetch.
             LeafConnection connection = target.selectConnection(
                     replicas,
                     target::acceptsConnection,
                     /* isFirstAttempt= */ true,
                     /* prefersResident= */ true,
                     includesPaused,
-                    replicaSeed,
+                    requestId,
                     nowNanos);
             if (connection == null) {
                 continue;
             }
             Signature signature = target.selectVersion(connection).signature();
-            if (encoder.savesBytes(
-                    signature, query.features(), query.candidateIds().length, resident.getResidentCount())) {
+            if (savesBytes.test(signature)) {
                 boolean isResident = connection.hasResidentRows(signature, nowNanos);
                 hasResidentFrame |= isResident;
                 hasPlainFrame |= !isResident;
-            } else {
-                hasPlainFrame |= encoder.readsStoredFeatures(signature, query.features());
+            }
+            boolean isPlain = needsPlainFrame.test(signature);
+            hasPlainFrame |= isPlain;
+            if (replicas.hasConnection(
+                    other -> needsPlainFrame.test(target.selectVersion(other).signature()) != isPlain)) {
+                replicaSeed = OptionalLong.of(requestId);
             }
         }
         return !hasPlainFrame ? Residency.ALL : hasResidentFrame ? Residency.SOME : Residency.NONE;
@@ -279,20 +289,23 @@ final class ScoringRequest implements FanOut.Listener {
             ResidentRows unfetched) {
         FeatureSnapshot snapshot = new FeatureSnapshot(
                 user, candidates, query.features(), context.view().getColdStartRows());
-        getWorker().batcher().addMember(() -> {
-            input = new FanOutInput(
-                    requestId,
-                    groups,
-                    fetchNanos,
-                    timeoutNanos,
-                    responseDueNanos,
-                    replicaSeed,
-                    resident,
-                    unfetched,
-                    includesPaused,
-                    routedPartitions);
-            return new FanOut(context, getWorker(), input, snapshot, this).planSends(targets);
-        });
+        input = new FanOutInput(
+                requestId,
+                groups,
+                fetchNanos,
+                timeoutNanos,
+                responseDueNanos,
+                replicaSeed,
+                resident,
+                unfetched,
+                includesPaused,
+                routedPartitions);
+        FanOut fanOut = new FanOut(context, getWorker(), input, targets, snapshot, this);
+        if (restartCount == 0) {
+            getWorker().batcher().addMember(fanOut, targets.size(), responseDueNanos);
+        } else {
+            getWorker().batcher().startAlone(fanOut);
+        }
     }
 
     @Override

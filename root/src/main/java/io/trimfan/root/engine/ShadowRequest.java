@@ -48,9 +48,7 @@ final class ShadowRequest implements FanOut.Listener {
                 answered.unfetched(),
                 answered.includesPaused(),
                 new HashSet<>());
-        new FanOut(context, worker, input, result.snapshot(), this)
-                .planSends(targets)
-                .run();
+        worker.batcher().startAlone(new FanOut(context, worker, input, targets, result.snapshot(), this));
     }
 
     @Override

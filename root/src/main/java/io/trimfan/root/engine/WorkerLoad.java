@@ -22,11 +22,8 @@ final class WorkerLoad {
     /** Spreads a burst also while the estimate is that of small requests, or of none. */
     private static final long MIN_WORK_NANOS = MILLISECONDS.toNanos(1);
 
-    /**
-     * Larger frames take several packets each, so sharing a connection saves none. Their fan-out would only delay the answers to the
-     * worker's earlier request.
-     */
-    private static final int MAX_PACKED_FRAME_BYTES = 128 << 10;
+    /** A batch waits while the one before it is scored, so each further member adds this many requests in progress. */
+    private static final int REQUESTS_PER_MEMBER = 2;
 
     private static final int SAMPLE_DIVISOR = 8;
 
@@ -45,15 +42,24 @@ final class WorkerLoad {
     @GuardedBy("this")
     private long busyUntilNanos;
 
+    @GuardedBy("this")
+    private int batchSize = 1;
+
     WorkerLoad(long nowNanos) {
         busyUntilNanos = nowNanos;
     }
 
-    /** Adds a request unless it would wait for the work of earlier ones. */
+    /** Adds a request unless it would wait for the work of more earlier ones than its batch has. */
     synchronized boolean tryAddRequest(long nowNanos) {
-        int maxRequestCount = meanFrameBytes > MAX_PACKED_FRAME_BYTES ? 1 : MAX_REQUEST_COUNT;
+        // A fan-out of large frames shares no packets, and would only delay the answers to the worker's earlier
+        // request.
+        int maxRequestCount = meanFrameBytes > BatchPolicy.MAX_WRITE_BYTES
+                ? 1
+                : MAX_REQUEST_COUNT + REQUESTS_PER_MEMBER * (batchSize - 1);
         boolean available = requestCount == 0
-                || (!hasLargeRows() && requestCount < maxRequestCount && nowNanos - busyUntilNanos >= 0);
+                || (!hasLargeRows()
+                        && requestCount < maxRequestCount
+                        && busyUntilNanos - nowNanos <= (batchSize - 1) * estimateWorkNanos());
         if (available) {
             addRequest(nowNanos);
         }
@@ -62,7 +68,18 @@ final class WorkerLoad {
 
     synchronized void addRequest(long nowNanos) {
         requestCount++;
-        busyUntilNanos = nowNanos + Math.max(MIN_WORK_NANOS, WORK_FACTOR * meanSendNanos);
+        long workNanos = estimateWorkNanos();
+        busyUntilNanos = nowNanos + Math.clamp(busyUntilNanos - nowNanos, 0, (batchSize - 1) * workNanos) + workNanos;
+    }
+
+    /** Sets the number of requests that the worker now collects for one batch. */
+    synchronized void setBatchSize(int maxMemberCount) {
+        batchSize = maxMemberCount;
+    }
+
+    @GuardedBy("this")
+    private long estimateWorkNanos() {
+        return Math.max(MIN_WORK_NANOS, WORK_FACTOR * meanSendNanos);
     }
 
     /** Marks one added request as large, which sends new requests to other workers until {@link #removeLargeRows}. */

@@ -36,6 +36,7 @@ public final class RootMetrics {
     private final Map<MissingPartition.Reason, Counter> missingPartitions;
     private final Map<RejectionReason, Counter> rejections;
     private final Counter signatureMismatches;
+    private final Counter batches;
     private final Counter requests;
     private final Counter completeResponses;
     private final Counter lateResponses;
@@ -64,6 +65,7 @@ public final class RootMetrics {
                 registry, "trimfan.root.missing.partitions", Tags.empty(), MissingPartition.Reason.class);
         rejections = createCounters(registry, "trimfan.root.rejections", Tags.empty(), RejectionReason.class);
 
+        batches = registry.counter("trimfan.root.batches");
         signatureMismatches = registry.counter("trimfan.root.rejections", "reason", "SIGNATURE_MISMATCH");
         requests = registry.counter("trimfan.root.responses");
         completeResponses = registry.counter("trimfan.root.complete.responses");
@@ -87,6 +89,10 @@ public final class RootMetrics {
 
     public VersionMetrics getVersionMetrics(String model, String version) {
         return versions.getMeters(model, version);
+    }
+
+    public void recordBatch() {
+        batches.increment();
     }
 
     public void recordStage(Stage stage, long nanos) {

@@ -6,9 +6,11 @@ public enum Stage {
     QUEUE,
     /** From there until the snapshot is complete. */
     FETCH,
-    /** From the end of the fetch until the first frame is handed to its socket. */
+    /** From there until its batch starts. */
+    BATCH,
+    /** From the start of the batch until the first frame is handed to its socket. */
     FIRST_SEND,
-    /** From the end of the fetch until the last frame is handed to its socket. */
+    /** From the start of the batch until the batch's last frame is handed to its socket. */
     LAST_SEND,
     /** The part of {@code LAST_SEND} spent building payloads. */
     PROJECTION,

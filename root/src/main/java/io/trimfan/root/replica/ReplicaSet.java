@@ -84,6 +84,17 @@ public final class ReplicaSet {
         return best;
     }
 
+    /** Whether the connection to any serving replica satisfies {@code condition}. */
+    public boolean hasConnection(Predicate<LeafConnection> condition) {
+        for (int index = 0; index < replicas.size(); index++) {
+            LeafConnection connection = replicas.get(index).getConnection();
+            if (connection != null && connection.getAnnouncement() != null && condition.test(connection)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the serving connections if any of them may lack resident rows, and otherwise none. */
     public List<LeafConnection> listConnectionsIfLagging() {
         for (int index = 0; index < replicas.size(); index++) {
@@ -104,10 +115,7 @@ public final class ReplicaSet {
 
     /** Whether a replica is serving, but its send queue is full. */
     public boolean isCongested() {
-        return replicas.stream()
-                .map(Replica::getConnection)
-                .anyMatch(connection ->
-                        connection != null && connection.getAnnouncement() != null && !connection.hasCapacity());
+        return hasConnection(connection -> !connection.hasCapacity());
     }
 
     /** Whether a connection is silent, and no other is quick. Another worker's connection to the same leaf may still work. */

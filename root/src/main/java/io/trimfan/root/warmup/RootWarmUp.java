@@ -87,7 +87,13 @@ public final class RootWarmUp {
             RowSource store = createRowSource(RowSource.of(realStore), data);
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
-                            NAME, Credentials.NONE, CACHE_BYTES, settings.trimming(), settings.usesIndex(), 0),
+                            NAME,
+                            Credentials.NONE,
+                            CACHE_BYTES,
+                            settings.trimming(),
+                            settings.usesIndex(),
+                            settings.maxBatchWait(),
+                            0),
                     runtimes,
                     store,
                     () -> true,

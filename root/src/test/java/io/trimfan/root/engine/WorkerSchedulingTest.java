@@ -3,20 +3,11 @@ package io.trimfan.root.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
-import io.trimfan.transport.Scheduler;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WorkerSchedulingTest {
-    private final ManualScheduler scheduler = new ManualScheduler();
-    private final List<String> events = new ArrayList<>();
-
     @Test
     void workerTakesRequestsWhileItsWorkOnThemDoesNotOverlap() {
         WorkerLoad load = new WorkerLoad(0);
@@ -76,52 +67,14 @@ class WorkerSchedulingTest {
     }
 
     @Test
-    void fanOutsStartAtOnceWithoutAnInterval() {
-        FanOutBatcher batcher = createBatcher(0);
-        batcher.addMember(createMember("a"));
-        batcher.addMember(createMember("b"));
+    void workerTakesABatchOfRequestsAtOnce() {
+        WorkerLoad load = new WorkerLoad(0);
+        IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000, 25_000));
+        load.setBatchSize(4);
 
-        assertThat(events).containsExactly("plan a", "send a", "plan b", "send b");
-    }
-
-    @Test
-    void fanOutsWithinTheIntervalAllPlanBeforeAnySends() {
-        FanOutBatcher batcher = createBatcher(1_000);
-        Stream.of("a", "b", "c").map(this::createMember).forEach(batcher::addMember);
-        assertThat(events).containsExactly("plan a", "send a");
-
-        Iterables.getOnlyElement(scheduler.tasks).run();
-        assertThat(events).containsExactly("plan a", "send a", "plan b", "plan c", "send b", "send c");
-    }
-
-    private FanOutBatcher createBatcher(long intervalNanos) {
-        return new FanOutBatcher(scheduler, (_, _) -> {}, new SplittableRandom(1), intervalNanos);
-    }
-
-    private FanOutBatcher.Member createMember(String name) {
-        return () -> {
-            events.add("plan " + name);
-            return () -> events.add("send " + name);
-        };
-    }
-
-    private static final class ManualScheduler implements Scheduler {
-        final List<Runnable> tasks = new ArrayList<>();
-
-        @Override
-        public long getNanoTime() {
-            return 0;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-            tasks.add(task);
-        }
-
-        @Override
-        public ScheduledTask schedule(long delayNanos, Runnable task) {
-            tasks.add(task);
-            return () -> tasks.remove(task);
-        }
+        assertThat(LongStream.generate(() -> 0).limit(10).filter(load::tryAddRequest))
+                .hasSize(4);
+        assertThat(load.tryAddRequest(1_500_000)).isFalse();
+        assertThat(load.tryAddRequest(2_000_000)).isTrue();
     }
 }

@@ -115,9 +115,15 @@ final class SimulatedCluster implements AutoCloseable {
 
     int refusedConnectionCount;
 
+    private final Duration maxBatchWait;
     private final MeterRegistry rootMeters = new SimpleMeterRegistry();
 
     SimulatedCluster(long seed, int replicaCount) {
+        this(seed, replicaCount, EngineSettings.DEFAULT_MAX_BATCH_WAIT);
+    }
+
+    SimulatedCluster(long seed, int replicaCount, Duration maxBatchWait) {
+        this.maxBatchWait = maxBatchWait;
         random = new SplittableRandom(seed);
         registry = new SimulatedRegistry(events, random);
         store = new SimulatedStore(events, random);
@@ -346,8 +352,8 @@ final class SimulatedCluster implements AutoCloseable {
             }
         });
 
-        EngineSettings settings =
-                new EngineSettings(rootId, Credentials.NONE, rootCacheBytes, trimming, true, random.nextLong());
+        EngineSettings settings = new EngineSettings(
+                rootId, Credentials.NONE, rootCacheBytes, trimming, true, maxBatchWait, random.nextLong());
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         RowStream stream = createStream(process);

@@ -21,6 +21,10 @@ class SlowMachineAdmissionTest {
     @ParameterizedTest
     @CsvSource({"0, 1", "20, 1", "40, 1", "60, 1", "0, 2", "20, 2", "40, 2", "60, 2", "0, 3", "60, 3"})
     void recordedDelaysCauseNoRefusal(int firstLeafIndex, int slowdown) {
+        assertNoRefusal(cluster, firstLeafIndex, slowdown);
+    }
+
+    private static void assertNoRefusal(SimulatedCluster cluster, int firstLeafIndex, int slowdown) {
         OpenLoopClient client = new OpenLoopClient(cluster);
         client.candidateCounts = () -> 2;
         client.limitLink(Discipline.FIFO, 100_000);
@@ -35,7 +39,11 @@ class SlowMachineAdmissionTest {
     @Test
     @ExpectedToFail("Record 10: a delay that keeps rising in both replicas looks like a standing queue")
     void fourfoldRecordedDelaysCauseNoRefusal() {
-        recordedDelaysCauseNoRefusal(/* firstLeafIndex= */ 60, /* slowdown= */ 4);
+        for (int firstLeafIndex : new int[] {60, 40, 20, 0}) {
+            try (SimulatedCluster ownCluster = new SimulatedCluster(1, 2)) {
+                assertNoRefusal(ownCluster, firstLeafIndex, /* slowdown= */ 4);
+            }
+        }
     }
 
     /** The store serves 200 requests per second. The leaves' delays must not lower the limit that it needs. */

@@ -6,6 +6,7 @@ import com.google.common.math.Quantiles;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +32,9 @@ class SlowMachineTest {
     private int requestCount;
 
     @ParameterizedTest
-    @CsvSource({"2, 42", "6, 30"})
-    void slowMachinesAndStalledConnectionsAreAvoided(int replicaCount, int maxP99Millis) {
-        startCluster(replicaCount);
+    @CsvSource({"2, 0, 42", "6, 0, 30", "2, 15, 50", "6, 15, 38"})
+    void slowMachinesAndStalledConnectionsAreAvoided(int replicaCount, int maxBatchWaitMillis, int maxP99Millis) {
+        startCluster(replicaCount, Duration.ofMillis(maxBatchWaitMillis));
         cluster.leaves.values().forEach(leaf -> scheduleDelays(leaf.process()));
         List<SimulatedLink> links = cluster.roots.getFirst().process().links;
         for (int offsetMillis = 0; offsetMillis < DURATION_MILLIS; offsetMillis += 500) {
@@ -44,8 +45,8 @@ class SlowMachineTest {
         assertLatency(maxP99Millis);
     }
 
-    private void startCluster(int replicaCount) {
-        cluster = new SimulatedCluster(1, replicaCount);
+    private void startCluster(int replicaCount, Duration maxBatchWait) {
+        cluster = new SimulatedCluster(1, replicaCount, maxBatchWait);
         List<String> partitions = IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(index -> "p" + index)
                 .toList();

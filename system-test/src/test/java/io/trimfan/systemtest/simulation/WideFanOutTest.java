@@ -61,6 +61,22 @@ class WideFanOutTest {
         assertThat(cluster.runTraffic(300)).isNotEmpty().allMatch(CheckedRequest::isComplete);
     }
 
+    @Test
+    void batchesStayCompleteThroughAPausedMachineAndARollout() {
+        OpenLoopClient client = new OpenLoopClient(cluster);
+        client.offerLoad(250, 2);
+        double initialBatchCount = cluster.sumRootCounters("trimfan.root.batches");
+
+        cluster.events.scheduleAfterMillis(500, () -> forEachLeafOfMachine(0, leaf -> leaf.pauseMillis(500)));
+        cluster.events.scheduleAfterMillis(1500, () -> cluster.startCanary("follow", 50, false));
+        OpenLoopClient.Outcome outcome = client.offerLoad(250, 3);
+        cluster.events.advanceMillis(200);
+
+        assertThat(outcome.completeCount).isEqualTo(outcome.sentCount);
+        assertThat(outcome.sentCount / (cluster.sumRootCounters("trimfan.root.batches") - initialBatchCount))
+                .isGreaterThan(3);
+    }
+
     private void forEachLeafOfMachine(int replicaIndex, Consumer<SimulatedProcess> action) {
         IntStream.range(0, PARTITION_COUNT)
                 .forEach(index -> action.accept(cluster.getLeafProcess("p" + index + "-" + replicaIndex)));

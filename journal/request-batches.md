@@ -1,0 +1,43 @@
+# Batches of requests
+
+## Problem
+
+On [the quarter](quarter-on-resident-rows.md), sending took more of the machines' time than computing: 4.6 of a root machine's 8.0 ms per request, and 10 of the
+leaves' 23, were outside the process. The roofline saved a sixth of its CPU time with three requests per message. [The earlier trial](leaf-messages.md) saved 3 to 4%, with 1.5 per batch.
+
+## Design
+
+The earlier batches were small for two reasons. The interval ran from the previous batch, so a request that found the worker idle left alone. And a root spread requests over its
+workers whenever one was busy. Now the window starts with the first member, and a worker accepts as much work at once as its batch holds.
+
+| option | why or why not |
+| --- | --- |
+| Collect at admission, and fetch together | One wake-up less, but every member would wait for the slowest fetch, whose p99 is 11 ms. Not built. |
+| **Collect after the fetch** | A slow fetch only moves its request to the next batch. |
+| One frame that holds several requests | Saves 63 bytes and a checksum per request. Frames in one write need no change of protocol, and work with older leaves. Not built. |
+
+## Result
+
+One root and 14 leaves on 5 cores of a busy machine, 300,000 posts, 250 requests/s. One run each, profiled for 20 s.
+
+| | without | with |
+| --- | ---: | ---: |
+| Root per request, ms | 2.36 | 1.72 |
+| ... its worker in the kernel, µs | 505 | 224 |
+| ... its worker in user space, µs | 966 | 691 |
+| Leaves per request, ms | 4.22 | 2.95 |
+| p50 / p99 / p99.9, ms | 5.6 / 21 / 32 | 17 / 30 / 40 |
+
+Half of the gain is in user space, although no work is shared there: code and tables are still in the caches for the second frame.
+
+## Wrong guesses
+
+Each of these came from the simulation's existing tests.
+
+- **That the wait could be a fixed share of the remaining time.** A saturated leaf's queue is capped by expiry, and the wait lowered that cap until admission no longer saw a standing
+  queue. With an 80 ms deadline nothing was refused, and 100 of 300 requests per second completed, against 195. The wait is now a share of the time that the leaves do not need.
+- **That the concurrency limit would adapt to batches.** With 9 requests admitted, one batch held most of them, and an overloaded root completed 222 to 244 of a possible 300. Not
+  waiting under overload would make it last, since batches are part of the capacity. A batch now has at most a quarter of the limit: 276 to 298.
+- **That a request could assume the worst replica when it decides whether to fetch values.** One canary with plain frames then made every request fetch them. Such a request now keeps its own choice of replicas.
+
+Admission is also fragile without batches. With a 40 ms deadline and leaves at 1.2 times their capacity, one seed of four completed 162 per second instead of 384.
