@@ -9,6 +9,7 @@ import io.trimfan.node.NodeOptions;
  * The configuration of a leaf.
  *
  * @param adminPort the port of the metrics and health endpoints
+ * @param relayPort the port at which other leaves load tables from this one
  * @param rowCacheBytes the limit of the tables of resident rows
  * @param allowsRowReuse whether to load tables if the cluster has a publisher
  * @param expectsRowReuse whether to warm up for resident rows even before it has one
@@ -17,6 +18,7 @@ public record LeafOptions(
         NodeOptions node,
         String partition,
         int adminPort,
+        int relayPort,
         long rowCacheBytes,
         boolean allowsRowReuse,
         boolean expectsRowReuse) {

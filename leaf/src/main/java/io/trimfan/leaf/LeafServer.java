@@ -19,6 +19,7 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.resident.table.TableMemory;
 import io.trimfan.stream.StreamClient;
+import io.trimfan.stream.relay.RelayServer;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
@@ -74,12 +75,21 @@ public final class LeafServer implements AutoCloseable {
         TlsFiles tls = node.credentials().getTls();
         Connector connector = new NettyConnector(
                 streamScheduler, tls == null ? null : tls.createClientContext(), CongestionControl.SYSTEM);
-        tables = new ResidentTables(
-                streamScheduler,
-                new StreamClient(streamScheduler, connector, node.credentials(), node.id()),
-                tableMemory,
-                budget,
-                meterRegistry);
+        StreamClient stream = new StreamClient(streamScheduler, connector, node.credentials(), node.id());
+        if (options.allowsRowReuse()) {
+            RelayServer relay =
+                    new RelayServer(node.credentials(), meterRegistry.counter("trimfan.leaf.relayed.bytes")::increment);
+            int relayPort = LinkServer.listen(
+                    streamLoop,
+                    HostAndPort.fromParts(node.bindAddress().getHost(), options.relayPort()),
+                    tls,
+                    relay::createListener);
+            String relayAddress = HostAndPort.fromParts(
+                            node.resolveAdvertisedAddress(relayPort).getHost(), relayPort)
+                    .toString();
+            streamScheduler.execute(() -> stream.enableRelay(relay, relayAddress));
+        }
+        tables = new ResidentTables(streamScheduler, stream, tableMemory, budget, meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());

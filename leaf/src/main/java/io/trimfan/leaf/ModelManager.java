@@ -49,7 +49,7 @@ public final class ModelManager {
     public static final Duration DRAIN_PERIOD = Duration.ofSeconds(1);
 
     /** A rollback must take effect within 30 s, so its target then serves plain frames until its rows have loaded. */
-    private static final long MAX_WITHDRAWN_NANOS = SECONDS.toNanos(20);
+    private static final long MAX_WITHDRAWN_NANOS = SECONDS.toNanos(25);
 
     private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
     private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(8);
@@ -131,7 +131,7 @@ public final class ModelManager {
     private void reconcileModels() {
         DesiredState desiredState = records.getDesiredState(identity.partition());
         Deployment deployment = desiredState.deployment();
-        retainTables();
+        retainTables(deployment);
         if (withdrawn || desiredState.topology().findModel(identity.partition()) == null) {
             retainVersions(List.of());
             activateModel(null);
@@ -151,7 +151,7 @@ public final class ModelManager {
         if (previousCanary != null && !previousCanary.equals(standbyModel) && !previousCanary.equals(activeModel)) {
             drainModel(previousCanary);
         }
-        retainTables();
+        retainTables(deployment);
         String error = Stream.concat(
                         loadErrors.values().stream().map(LoadError::message),
                         loadedModels.values().stream()
@@ -178,9 +178,12 @@ public final class ModelManager {
     }
 
     /** Tells the table loader of a change of the versions, and reads its state. */
-    private void retainTables() {
+    private void retainTables(@Nullable Deployment deployment) {
+        tables = tableLoader.getState();
         List<Signature> signatures = Streams.concat(
-                        Stream.ofNullable(activeModel), loadedModels.values().stream(), drainingModels.stream())
+                        Stream.ofNullable(activeModel),
+                        loadedModels.values().stream().filter(model -> !isDeferred(model, deployment)),
+                        drainingModels.stream())
                 .map(LoadedModel::getSignature)
                 .distinct()
                 .toList();
@@ -189,6 +192,26 @@ public final class ModelManager {
             tableLoader.retainSignatures(signatures);
         }
         tables = tableLoader.getState();
+    }
+
+    /**
+     * Whether {@code model} is only the target of a later rollback, whose rows would take bandwidth and memory from those of the selected
+     * version. It also waits for the memory of the version that has just been replaced.
+     */
+    private boolean isDeferred(LoadedModel model, @Nullable Deployment deployment) {
+        if (deployment == null || activeModel == null || retainedSignatures.contains(model.getSignature())) {
+            return false;
+        }
+        ModelVersion selected = new ModelVersion(deployment.model(), deployment.selectVersion(identity.leafId()));
+        LoadedModel selectedModel = loadedModels.get(selected);
+        boolean isSelectedPending =
+                selectedModel == null ? !loadErrors.containsKey(selected) : !hasSettledTables(selectedModel);
+        boolean isReplacing = selectedModel != null && !selectedModel.equals(activeModel) && isServable(selectedModel);
+        String version = model.getName().version();
+        return deployment.previousVersions().contains(version)
+                && !model.getName().equals(selected)
+                && !version.equals(deployment.findUserCanaryVersion())
+                && (isSelectedPending || isReplacing || !drainingModels.isEmpty());
     }
 
     private boolean hasSettledTables(LoadedModel model) {
@@ -304,7 +327,8 @@ public final class ModelManager {
                 return;
             }
         }
-        retainVersions(List.of(stable, selected, standby));
+        List<ModelVersion> required = List.of(stable, selected, standby);
+        retainVersions(required);
 
         // A leaf that has just started waits for its standby version too, since it may lose the registry at any time.
         LoadedModel standbyModel = loadedModels.get(standby);
@@ -318,6 +342,7 @@ public final class ModelManager {
         }
         if (model != null && (isServable(model) || isWithdrawalDue(deployment, model))) {
             activateModel(model);
+            retainVersions(required);
         } else {
             trackWithdrawal(deployment);
         }

@@ -132,17 +132,40 @@ class ResidentVersionsTest {
     }
 
     @Test
-    void rollbackToAVersionWithoutRowsTakesEffectIn20Seconds() {
+    void rollbackToAVersionWithoutRowsTakesEffectIn25Seconds() {
         deployment = deployment.deployVersion("ghi", CHANGE).deployVersion("jkl", CHANGE);
         startLoadedLeaf();
 
         deploy(deployment.rollBack("abcdef", CHANGE));
-        advanceMillis(19_900);
+        advanceMillis(24_900);
         assertServing("jkl", true);
         advanceMillis(100);
         assertServing("abcdef", false);
         sendBatch();
         assertServing("abcdef", true);
+    }
+
+    @Test
+    void targetOfASecondRollbackLoadsBeforeThatOfAThird() {
+        deployment = deployment
+                .deployVersion("ghi", CHANGE)
+                .deployVersion("jkl", CHANGE)
+                .deployVersion("mno", CHANGE);
+        startLoadedLeaf();
+
+        deploy(deployment.rollBack("jkl", CHANGE));
+        assertServing("jkl", true);
+        assertThat(stream.listStreamedFeatures()).containsExactly("mno", "jkl");
+        advanceMillis(1_000);
+        assertThat(stream.listStreamedFeatures()).containsExactly("jkl", "ghi");
+
+        deploy(deployment.rollBack("ghi", CHANGE));
+        advanceMillis(10_000);
+        assertThat(stream.listStreamedFeatures()).containsExactly("jkl", "ghi");
+        sendBatch();
+        assertServing("ghi", true);
+        advanceMillis(1_000);
+        assertThat(stream.listStreamedFeatures()).containsExactly("ghi", "abcdef");
     }
 
     @Test

@@ -2,22 +2,26 @@ package io.trimfan.publisher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupReader;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.publisher.SimulatedNetwork.Node;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
-import io.trimfan.stream.RowListener;
+import io.trimfan.stream.RelayListener;
 import io.trimfan.stream.RowStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A leaf's table, which checks every value that it gets against the store's history. */
-final class CheckedTable implements RowListener {
+final class CheckedTable implements RelayListener {
     record Entry(long id, long revision, Map<String, FeatureValue> values) {}
 
     final Node node;
@@ -25,6 +29,7 @@ final class CheckedTable implements RowListener {
     RowStream.RowSubscription subscription;
     int ordinalCount;
     long rowCount;
+    long relayedRowCount;
     long copyCount;
     long batchCount;
     long byteCount;
@@ -70,6 +75,41 @@ final class CheckedTable implements RowListener {
         }
         assertThat(offset).isEqualTo(block.valueSize());
         rowCount += block.rowCount();
+    }
+
+    /** A converted row is only its revision here, because the tables' own tests cover the values. */
+    @Override
+    public void onConvertedRows(ConvertedRows rows) {
+        assertThat(rows.features()).isEqualTo(features);
+        for (int index = 0; index < rows.rowCount(); index++) {
+            long revision = Bytes.getLong(rows.bytes(), rows.offset() + index * Long.BYTES);
+            SimulatedStore.Version version = store.versionByRevision.get(revision);
+            putEntry(
+                    rows.ordinals()[index],
+                    new Entry(version.id(), revision, version.row().toValues()));
+        }
+        relayedRowCount += rows.rowCount();
+    }
+
+    @Override
+    public boolean isIntact() {
+        return true;
+    }
+
+    @Override
+    public int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
+        int endOrdinal = Math.min(toOrdinal, fromOrdinal + 10);
+        int[] ordinals = IntStream.range(fromOrdinal, endOrdinal)
+                .filter(entryByOrdinal::containsKey)
+                .toArray();
+        byte[] bytes = new byte[ordinals.length * Long.BYTES];
+        for (int index = 0; index < ordinals.length; index++) {
+            Bytes.setLong(bytes, index * Long.BYTES, entryByOrdinal.get(ordinals[index]).revision);
+        }
+        if (ordinals.length > 0) {
+            sink.accept(new ConvertedRows(features, ordinals.length, ordinals, bytes, 0, bytes.length));
+        }
+        return endOrdinal;
     }
 
     @Override

@@ -38,6 +38,25 @@ final class RandomFaultTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void proofsHoldAndSubscribersConverge(long seed) {
+        runFaults(seed, () -> {});
+    }
+
+    /** Slow links keep several loads of one table in progress during each fault. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void relayedTablesConverge(long seed) {
+        runFaults(seed, () -> {
+            if (cluster.tables.size() < 14) {
+                for (int count = 0; count < 2; count++) {
+                    Node node = cluster.addRelayingTable(CLICKS, QUALITY).node;
+                    node.byteNanos = random.nextLong(50_000, 1_000_000);
+                    cluster.network.scheduleAfter(MILLISECONDS.toNanos(MAX_FAULT_MILLIS), () -> node.byteNanos = 0);
+                }
+            }
+        });
+    }
+
+    private void runFaults(long seed, Runnable actionBeforeFault) {
         cluster = new SimulatedCluster(seed, 300, 1 + (int) (seed % 3));
         random = cluster.random;
         // Few spare ordinals are reused early, and blocks of a few ordinals let a fault interrupt a pass.
@@ -52,6 +71,7 @@ final class RandomFaultTest {
         cluster.addTable(CLICKS, SHARES);
         for (int count = 0; count < FAULT_COUNT; count++) {
             cluster.network.runForMillis(random.nextInt(random.nextBoolean() ? 500 : 4_000));
+            actionBeforeFault.run();
             injectFault();
         }
         cluster.network.runForMillis(MAX_FAULT_MILLIS);

@@ -17,6 +17,7 @@ import io.trimfan.node.Credentials;
 import io.trimfan.publisher.SimulatedNetwork.Node;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.stream.StreamClient;
+import io.trimfan.stream.relay.RelayServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,10 +126,24 @@ final class SimulatedCluster {
     }
 
     CheckedTable addTable(Feature... features) {
+        return addTable(false, features);
+    }
+
+    CheckedTable addRelayingTable(Feature... features) {
+        return addTable(true, features);
+    }
+
+    private CheckedTable addTable(boolean hasRelay, Feature... features) {
         Node node = network.new Node("leaf-" + tables.size());
         Signature signature = Signature.of(List.of(features));
         CheckedTable table = new CheckedTable(node, store, signature);
-        table.subscription = createClient(node, credentials, CLUSTER_ID).subscribeRows(signature, table);
+        StreamClient client = createClient(node, credentials, CLUSTER_ID);
+        if (hasRelay) {
+            RelayServer relay = new RelayServer(credentials, _ -> {});
+            node.listenerFactory = relay::createListener;
+            client.enableRelay(relay, node.address);
+        }
+        table.subscription = client.subscribeRows(signature, table);
         tables.add(table);
         return table;
     }

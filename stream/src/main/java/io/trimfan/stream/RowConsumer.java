@@ -2,6 +2,7 @@ package io.trimfan.stream;
 
 import com.google.common.math.LongMath;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.stream.subscriber.StreamConsumer;
@@ -31,6 +32,7 @@ final class RowConsumer implements StreamConsumer {
 
     private long byteLimit = RowStream.UNLIMITED_BYTES;
     private boolean closed;
+    private Runnable progressListener = () -> {};
 
     RowConsumer(Signature features, RowListener listener) {
         decoder = new RowCodec.Decoder(features);
@@ -44,6 +46,19 @@ final class RowConsumer implements StreamConsumer {
     /** The caller then starts a new connection. */
     void setFeatures(Signature features) {
         decoder = new RowCodec.Decoder(features);
+    }
+
+    SubscriberState getState() {
+        return state;
+    }
+
+    int getOrdinalCount() {
+        return ordinalCount;
+    }
+
+    /** {@code newListener} runs after each change of the position. */
+    void setProgressListener(Runnable newListener) {
+        progressListener = newListener;
     }
 
     TablePosition getPosition() {
@@ -95,6 +110,22 @@ final class RowConsumer implements StreamConsumer {
                 RowCopies copies = decoder.readCopies(entries, reader);
                 deliverBlock(entries.getHeader(), frameLength, copies.ordinals(), () -> listener.onCopies(copies));
             }
+            case CONVERTED_ROWS -> {
+                if (!(listener instanceof RelayListener table)) {
+                    throw new ProtocolException("unexpected stream frame %s for a table without relays", kind);
+                }
+                EntryReader entries = new EntryReader(reader);
+                ConvertedRows rows = decoder.readConvertedRows(entries, reader);
+                deliverBlock(entries.getHeader(), frameLength, rows.ordinals(), () -> table.onConvertedRows(rows));
+            }
+            case FORKED_ORDINALS -> {
+                receivedBytes += frameLength;
+                listener.onBytes(frameLength);
+                EntryReader entries = new EntryReader(reader);
+                for (int count = entries.getHeader().entryCount(); count > 0; count--) {
+                    state.getForkedOrdinals().set(entries.readOrdinal());
+                }
+            }
             default -> throw new ProtocolException("unexpected stream frame %s for a table", kind);
         }
     }
@@ -102,6 +133,7 @@ final class RowConsumer implements StreamConsumer {
     @Override
     public void onProgress(Progress progress) {
         state.setPosition(progress.position());
+        progressListener.run();
         if (progress.caughtUp()) {
             listener.onBatchEnd();
         }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Credentials;
+import io.trimfan.stream.relay.RelayServer;
+import io.trimfan.stream.relay.SourceSelector;
 import io.trimfan.stream.subscriber.PublisherDirectory;
 import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.Subscriber;
@@ -17,11 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of a root or a leaf. Without any, it has no connection and no timer. */
 public final class StreamClient implements RowStream {
+    private record Relay(RelayServer server, SourceSelector sources) {}
+
     private final Scheduler scheduler;
     private final PublisherDirectory directory;
     private final Predicate<String> storeFilter;
-    private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+    private final List<OpenSubscription> subscriptions = new CopyOnWriteArrayList<>();
     private Scheduler.@Nullable ScheduledTask tick;
+    private @Nullable Relay relay;
 
     /** For a node without a feature store, which cannot check whose proofs it gets. */
     public StreamClient(Scheduler scheduler, Connector connector, Credentials credentials, String nodeId) {
@@ -40,11 +45,23 @@ public final class StreamClient implements RowStream {
         directory = new PublisherDirectory(connector, credentials, nodeId, false, this::selectPublisher);
     }
 
+    /**
+     * Lets the tables of later {@link RelayListener}s load from other leaves, and serves them through {@code server}, which listens at
+     * {@code address}.
+     */
+    public void enableRelay(RelayServer server, String address) {
+        server.setClusterId(directory.getClusterId());
+        relay = new Relay(server, new SourceSelector(directory, address, this::selectPublisher));
+    }
+
     @Override
     public void setPublishers(String clusterId, List<String> addresses) {
         directory.setClusterId(clusterId);
         directory.setAddresses(addresses);
-        if (!subscribers.isEmpty()) {
+        if (relay != null) {
+            relay.server.setClusterId(clusterId);
+        }
+        if (!subscriptions.isEmpty()) {
             directory.openConnections();
         }
     }
@@ -52,38 +69,74 @@ public final class StreamClient implements RowStream {
     @Override
     public Subscription subscribeIndex(IndexListener listener) {
         IndexConsumer consumer = new IndexConsumer(listener);
-        return new OpenSubscription(consumer, consumer::close);
+        return new OpenSubscription(consumer, consumer::close, null);
     }
 
     @Override
     public RowSubscription subscribeRows(Signature features, RowListener listener) {
-        return new OpenRowSubscription(new RowConsumer(features, listener));
+        RowConsumer consumer = new RowConsumer(features, listener);
+        if (relay == null || !(listener instanceof RelayListener table)) {
+            return new OpenRowSubscription(consumer, null);
+        }
+        RelayServer server = relay.server;
+        RelayedLoad load = new RelayedLoad(consumer, table);
+        server.addTable(load);
+        SourceSelector sources = relay.sources;
+        sources.addLoad(load);
+        OpenRowSubscription subscription = new OpenRowSubscription(consumer, load);
+        consumer.setProgressListener(() -> {
+            server.sendBlocks();
+            if (subscription.isLoading && !load.isLoading()) {
+                scheduler.execute(this::selectPublisher);
+            }
+        });
+        subscription.subscriber.setFailureListener(() -> {
+            if (load.isLoading()) {
+                sources.handleFailure(load);
+            }
+        });
+        return subscription;
     }
 
     private void selectPublisher() {
         String address = directory.selectAddress(_ -> true);
-        subscribers.forEach(subscriber -> subscriber.setAddress(address));
+        if (relay != null) {
+            relay.server.followPublishers(directory.listStatuses());
+        }
+        subscriptions.forEach(subscription -> subscription.setPublisher(address));
     }
 
     private void handleTick() {
         tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, this::handleTick);
         directory.handleTick();
-        subscribers.forEach(Subscriber::handleTick);
+        subscriptions.forEach(subscription -> subscription.subscriber.handleTick());
+        if (relay != null) {
+            relay.sources.handleTick();
+        }
     }
 
     private class OpenSubscription implements Subscription {
         final Subscriber subscriber;
         private final Runnable closeListener;
+        private final @Nullable RelayedLoad load;
+        /** Whether the tracker selects the address. */
+        boolean isLoading;
 
-        OpenSubscription(StreamConsumer consumer, Runnable closeListener) {
+        OpenSubscription(StreamConsumer consumer, Runnable closeListener, @Nullable RelayedLoad load) {
+            this.load = load;
             this.closeListener = closeListener;
             subscriber = new Subscriber(directory, consumer, storeFilter, scheduler::getNanoTime);
-            subscribers.add(subscriber);
+            subscriptions.add(this);
             if (tick == null) {
                 tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, StreamClient.this::handleTick);
                 directory.openConnections();
             }
             selectPublisher();
+        }
+
+        final void setPublisher(@Nullable String address) {
+            isLoading = load != null && load.isLoading();
+            subscriber.setAddress(load == null || relay == null ? address : relay.sources.selectAddress(load, address));
         }
 
         @Override
@@ -95,8 +148,12 @@ public final class StreamClient implements RowStream {
         public void close() {
             closeListener.run();
             subscriber.setAddress(null);
-            subscribers.remove(subscriber);
-            if (subscribers.isEmpty() && tick != null) {
+            subscriptions.remove(this);
+            if (load != null && relay != null) {
+                relay.server.removeTable(load);
+                relay.sources.removeLoad(load);
+            }
+            if (subscriptions.isEmpty() && tick != null) {
                 tick.cancel();
                 tick = null;
                 directory.closeConnections();
@@ -107,8 +164,8 @@ public final class StreamClient implements RowStream {
     private final class OpenRowSubscription extends OpenSubscription implements RowSubscription {
         private final RowConsumer consumer;
 
-        OpenRowSubscription(RowConsumer consumer) {
-            super(consumer, consumer::close);
+        OpenRowSubscription(RowConsumer consumer, @Nullable RelayedLoad load) {
+            super(consumer, consumer::close, load);
             this.consumer = consumer;
         }
 
@@ -122,6 +179,7 @@ public final class StreamClient implements RowStream {
             if (!features.equals(consumer.getFeatures())) {
                 consumer.setFeatures(features);
                 subscriber.reconnect();
+                selectPublisher();
             }
         }
 

@@ -31,6 +31,12 @@ public final class LeafCommand implements Callable<Integer> {
     private int adminPort;
 
     @Option(
+            names = "--relay-port",
+            paramLabel = "PORT",
+            description = "The port at which other leaves load tables from this one. Default: any free port.")
+    private int relayPort;
+
+    @Option(
             names = "--row-cache-megabytes",
             paramLabel = "N",
             description =
@@ -50,8 +56,8 @@ public final class LeafCommand implements Callable<Integer> {
         boolean expectsRowReuse = rowReuse.isEnabled(node.isLoopback());
         long rowCacheBytes =
                 rowCacheMegabytes == null ? LeafMemory.getDefaultRowCacheBytes() : (long) rowCacheMegabytes << 20;
-        LeafServer server = new LeafServer(
-                new LeafOptions(node, partition, adminPort, rowCacheBytes, rowReuse != RowReuse.OFF, expectsRowReuse));
+        LeafServer server = new LeafServer(new LeafOptions(
+                node, partition, adminPort, relayPort, rowCacheBytes, rowReuse != RowReuse.OFF, expectsRowReuse));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         server.start();
         Thread.currentThread().join();

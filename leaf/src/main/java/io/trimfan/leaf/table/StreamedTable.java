@@ -2,17 +2,19 @@ package io.trimfan.leaf.table;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.resident.table.RowTable;
 import io.trimfan.resident.table.TableMemory;
-import io.trimfan.stream.RowListener;
+import io.trimfan.stream.RelayListener;
 import io.trimfan.stream.RowStream;
 import io.trimfan.transport.TablePosition;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One table and the subscription that fills it. Only the stream's thread accesses it. */
-final class StreamedTable implements RowListener, TablePlan.Columns {
+final class StreamedTable implements RelayListener, TablePlan.Columns {
     /** The table's owner. */
     interface Listener {
         /** {@code isLoad} is whether the bytes belong to a load of the whole table. */
@@ -117,6 +119,21 @@ final class StreamedTable implements RowListener, TablePlan.Columns {
     @Override
     public void onRows(RowBlock block) {
         applyChange(() -> table.writeRows(block));
+    }
+
+    @Override
+    public void onConvertedRows(ConvertedRows rows) {
+        applyChange(() -> table.importRows(rows));
+    }
+
+    @Override
+    public boolean isIntact() {
+        return failure == null;
+    }
+
+    @Override
+    public int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
+        return table.exportRows(fromOrdinal, toOrdinal, sink);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.trimfan.publisher.serving;
 
 import io.micrometer.core.instrument.Counter;
 import io.trimfan.publisher.table.RowTable;
+import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.subscriber.Subscriber;
 import io.trimfan.stream.wire.FrameKind;
@@ -17,7 +18,7 @@ import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one subscriber the present content of each ordinal that has changed after its position. Only the link's thread uses it. */
-final class PassSender implements FrameSink {
+final class PassSender implements FrameSink, SubscriptionSender {
     /*
      * A first load, a live batch, a reconnection and a resumption are all passes, which differ only in their base batch. A subscriber
      * that is slow gets fewer and larger passes, and costs no memory beyond its window.
@@ -34,6 +35,7 @@ final class PassSender implements FrameSink {
     private final SubscriptionRequest request;
     private final int maxBlockOrdinalCount;
     private final Counter sentBytes;
+    private final Runnable closeListener;
     private final BlockEncoder encoder;
     private final BitSet forkedOrdinals;
     private final WireWriter frame = new WireWriter();
@@ -50,7 +52,14 @@ final class PassSender implements FrameSink {
     private boolean closed;
     private long unacknowledgedBytes;
 
-    PassSender(Link link, RowTable table, SubscriptionRequest request, int maxBlockOrdinalCount, Counter sentBytes) {
+    PassSender(
+            Link link,
+            RowTable table,
+            SubscriptionRequest request,
+            int maxBlockOrdinalCount,
+            Counter sentBytes,
+            Runnable closeListener) {
+        this.closeListener = closeListener;
         this.maxBlockOrdinalCount = maxBlockOrdinalCount;
         this.link = link;
         this.table = table;
@@ -75,22 +84,26 @@ final class PassSender implements FrameSink {
         sentBytes.increment(length);
     }
 
-    void acknowledgeBytes(long byteCount) {
+    @Override
+    public void acknowledgeBytes(long byteCount) {
         unacknowledgedBytes -= byteCount;
         sendBlocks();
     }
 
-    void setByteLimit(long newByteLimit) {
+    @Override
+    public void setByteLimit(long newByteLimit) {
         byteLimit = newByteLimit;
         sendBlocks();
     }
 
-    void close() {
+    @Override
+    public void close() {
         closed = true;
+        closeListener.run();
     }
 
-    /** Runs after each of the table's batches. */
-    void handleBatch() {
+    @Override
+    public void handleBatch() {
         sendBlocks();
     }
 
@@ -148,8 +161,10 @@ final class PassSender implements FrameSink {
     }
 
     private void sendBlock() {
-        // During a repair, the subscriber may lack the source of a copy.
-        int knownBatch = isRepairing && request.content() == Content.ROWS ? 0 : position.baseBatch();
+        // The subscriber may lack the source of a copy during a repair, or if a relay gave it later rows than this
+        // table has.
+        boolean mayLackSources = isRepairing || table.getBatch() < request.lastBatch();
+        int knownBatch = mayLackSources && request.content() == Content.ROWS ? 0 : position.baseBatch();
         encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
         long maxBytes = Math.min(MAX_BLOCK_BYTES, byteLimit - blockBytes);
         int ordinal = findNextOrdinal(position.nextOrdinal());

@@ -1,18 +1,18 @@
 package io.trimfan.publisher.serving;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.feature.Feature;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.resident.RowShape;
 import io.trimfan.stream.subscriber.BatchIndex;
+import io.trimfan.stream.wire.EntryWriter;
+import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.FrameSink;
+import io.trimfan.stream.wire.Position;
 import io.trimfan.stream.wire.RowCodec;
 import io.trimfan.stream.wire.WireWriter;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The rows of one of a leaf's tables. A row whose trimmed values equal those of the entity's previous row travels as a copy. */
@@ -31,6 +31,7 @@ final class TableEncoder implements BlockEncoder {
     private final IdentityHashMap<RowShape, Plan> planByShape = new IdentityHashMap<>();
     private final Map<Signature, RowCodec.RowEncoder> rowsByFeatures = new LinkedHashMap<>();
     private final RowCodec.CopyEncoder copies = new RowCodec.CopyEncoder();
+    private final EntryWriter skippedOrdinals = new EntryWriter();
     private final WireWriter frame = new WireWriter();
     private int knownBatch;
     private int passBatch;
@@ -59,6 +60,10 @@ final class TableEncoder implements BlockEncoder {
     public void addOrdinal(int ordinal, boolean isForked) {
         RowShape shape = table.findShape(ordinal);
         int batch = getBatches().getBatch(ordinal);
+        // A lagging publisher, or one of another epoch, would take the subscriber to have this ordinal's earlier row.
+        if (batch > passBatch && (knownBatch == 0 || passBatch - knownBatch > Position.MAX_LIVE_BATCH_COUNT)) {
+            skippedOrdinals.startEntry(ordinal, 0);
+        }
         if (shape == null || batch > passBatch) {
             return;
         }
@@ -87,6 +92,10 @@ final class TableEncoder implements BlockEncoder {
     public void sendBlock() {
         rowsByFeatures.values().forEach(rows -> rows.sendBlock(table.getOrdinalCount(), frame, sink));
         copies.sendBlock(table.getOrdinalCount(), frame, sink);
+        if (!skippedOrdinals.isEmpty()) {
+            skippedOrdinals.moveEntries(frame, table.getOrdinalCount());
+            sink.sendFrame(FrameKind.FORKED_ORDINALS, frame);
+        }
     }
 
     private boolean tryFindCopy(int source, long id, Plan plan, int start) {
@@ -119,14 +128,10 @@ final class TableEncoder implements BlockEncoder {
 
     private Plan createPlan(RowShape shape) {
         RowTrimmer trimmer = new RowTrimmer(shape, signature);
-        return new Plan(trimmer, rowsByFeatures.computeIfAbsent(trimmer.getFeatures(), features -> {
-            List<Feature> allFeatures = signature.getFeatures();
-            BitSet missingFeatures = new BitSet();
-            for (int index = 0; index < allFeatures.size(); index++) {
-                missingFeatures.set(
-                        index, features.indexOf(allFeatures.get(index).name()) < 0);
-            }
-            return new RowCodec.RowEncoder(missingFeatures);
-        }));
+        return new Plan(
+                trimmer,
+                rowsByFeatures.computeIfAbsent(
+                        trimmer.getFeatures(),
+                        features -> new RowCodec.RowEncoder(RowCodec.findMissingFeatures(signature, features))));
     }
 }

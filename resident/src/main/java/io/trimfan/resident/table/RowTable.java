@@ -13,11 +13,13 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The rows of one set of candidate features, by ordinal. Any number of {@link ResidentDecoder}s read it without a lock. A
@@ -34,7 +36,7 @@ public final class RowTable implements AutoCloseable {
     /** A larger buffer is dropped after its block. */
     private static final int MAX_RETAINED_SIZE = 8 << 20;
 
-    private record Format(int tag, RowConverter converter) {}
+    private record Format(int tag, RowConverter converter, RowValidator validator) {}
 
     private final Signature features;
     private final TableMemory memory;
@@ -42,8 +44,10 @@ public final class RowTable implements AutoCloseable {
     private final SlotStore slots;
     private final StrideSelector strides;
     private final RowTags tags;
+    private final RowExporter exporter;
     private final LruCache<Signature, Format> formats = new LruCache<>(MAX_CONVERTER_COUNT, this::createFormat);
 
+    private final RowKeys importedKeys = new RowKeys();
     private int reservedOrdinalCount;
     private boolean closed;
 
@@ -62,6 +66,7 @@ public final class RowTable implements AutoCloseable {
         slots = new SlotStore(layout, memory);
         strides = new StrideSelector(layout);
         tags = new RowTags(features);
+        exporter = new RowExporter(slots, tags);
     }
 
     public Signature getFeatures() {
@@ -107,6 +112,35 @@ public final class RowTable implements AutoCloseable {
         }
         Format format = formats.getValue(block.features());
         format.converter.convertRows(block.values(), block.valueSize(), rowCount, RowLayout.EMPTY_TAG, buffer);
+        writeBuffer(format, rowCount, block.ordinals(), block.ids(), block.revisions());
+    }
+
+    /** Like {@link #writeRows}, for the result of {@link #exportRows} of a table with the same features. */
+    public synchronized void importRows(ConvertedRows rows) {
+        int rowCount = rows.rowCount();
+        Format format = formats.getValue(rows.features());
+        format.validator.copyRows(rows, buffer);
+        importedKeys.reserveRows(rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            int header = buffer.getRowOffset(row) + layout.getHeaderOffset();
+            importedKeys.ids[row] = Bytes.getLong(buffer.getBytes(), header);
+            importedKeys.revisions[row] = Bytes.getLong(buffer.getBytes(), header + RowLayout.REVISION_OFFSET);
+        }
+        checkKeys(rowCount, rows.ordinals(), importedKeys.ids, importedKeys.revisions);
+        writeBuffer(format, rowCount, rows.ordinals(), importedKeys.ids, importedKeys.revisions);
+    }
+
+    /**
+     * Passes about 128 KiB of the rows from {@code fromOrdinal} to {@code sink}, grouped by their features.
+     *
+     * @return the ordinal to continue at, which is above {@code fromOrdinal} and at most the larger {@code toOrdinal}
+     */
+    public synchronized int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
+        checkOpen();
+        return exporter.exportRows(fromOrdinal, toOrdinal, sink);
+    }
+
+    private void writeBuffer(Format format, int rowCount, int[] ordinals, long[] ids, long[] revisions) {
         pendingTags = Ints.ensureCapacity(pendingTags, rowCount, 0);
         Arrays.fill(pendingTags, 0, rowCount, format.tag);
         if (format.tag != RowLayout.EMPTY_TAG && rowCount > 0) {
@@ -115,7 +149,7 @@ public final class RowTable implements AutoCloseable {
             }
             slots.growTo(reservedOrdinalCount, strides.selectStride());
         }
-        replaceRows(rowCount, block.ordinals(), block.ids(), block.revisions());
+        replaceRows(rowCount, ordinals, ids, revisions);
     }
 
     /** Fails like {@link #writeRows}. */
@@ -166,7 +200,8 @@ public final class RowTable implements AutoCloseable {
         }
         return new Format(
                 tags.registerFeatures(rowFeatures),
-                new RowConverter(ResidentFormat.createLayouts(rowFeatures), layout));
+                new RowConverter(ResidentFormat.createLayouts(rowFeatures), layout),
+                new RowValidator(rowFeatures, layout));
     }
 
     private int findTag(int ordinal, long id, long revision) {
@@ -242,6 +277,7 @@ public final class RowTable implements AutoCloseable {
     }
 
     private void dropBuffers() {
+        exporter.dropBuffers();
         buffer = new RowBuffer();
         pendingTags = new int[0];
     }

@@ -33,6 +33,13 @@ final class RowTags {
         return featureSets.indexOf(indexes);
     }
 
+    /** Returns the features of a tag that {@link #registerFeatures} has returned. */
+    Signature getFeatures(int tag) {
+        return Signature.of(featureSets.get(tag).stream()
+                .mapToObj(tableFeatures.getFeatures()::get)
+                .toList());
+    }
+
     int getCount() {
         return featureSets.size();
     }

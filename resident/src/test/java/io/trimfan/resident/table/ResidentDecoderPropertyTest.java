@@ -75,6 +75,33 @@ class ResidentDecoderPropertyTest implements FeatureProviders {
         tables.forEach(RowTable::close);
     }
 
+    @Property(seed = "3", tries = 100)
+    void importedTableScoresLikeItsSource(
+            @ForAll("catalogs") Catalog catalog, @ForAll("rowCounts") int rowCount, @ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Signature signature = selectSignature(catalog, 0.6, random.nextLong());
+        List<SampleRow> rows = generateRows(catalog, rowCount, random);
+        TableMemory memory = new TableMemory(1 << 30);
+        List<RowTable> copies = new ArrayList<>();
+        for (RowTable source : createTables(catalog, signature, rows, memory, random)) {
+            RowTable copy = new RowTable(source.getFeatures(), memory);
+            int ordinalCount = 3 * rowCount;
+            copy.reserveOrdinals(ordinalCount);
+            for (int ordinal = 0; ordinal < ordinalCount; ) {
+                ordinal = source.exportRows(ordinal, 1 + random.nextInt(ordinal, ordinalCount), copy::importRows);
+            }
+            source.close();
+            copies.add(copy);
+        }
+        FrameAssertions.assertFrameMatches(
+                new ResidentDecoder(memory),
+                signature,
+                copies,
+                drawRows(rows, signature.readsScope(Scope.CANDIDATE) ? 0 : 1, random));
+        copies.forEach(RowTable::close);
+        assertThat(memory.getUsedBytes()).isZero();
+    }
+
     /** A few rows have no null, so that they overflow their slots. */
     private static List<SampleRow> generateRows(Catalog catalog, int rowCount, SplittableRandom random) {
         RandomValues typical = new RandomValues(random.nextLong(), FRACTIONS[random.nextInt(FRACTIONS.length)]);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.Bytes;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
@@ -16,11 +17,13 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.resident.warmup.SampleRow;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -274,6 +278,45 @@ class RowTableTest {
 
         writeRows(table, row);
         assertFrameMatches(decoder, FEATURES, tables, List.of(row));
+    }
+
+    @Test
+    void malformedImportChangesNoRow() {
+        SampleRow row = new SampleRow(0, 1, 2, new RandomValues(1, 0).generateValues(FEATURES.getFeatures()));
+        writeRows(table, row);
+        List<byte[]> exports = new ArrayList<>();
+        var _ = table.exportRows(0, 1, rows -> exports.add(Arrays.copyOf(rows.bytes(), rows.size())));
+        byte[] valid = exports.getFirst();
+        int tail = table.getLayout().getTailOffset();
+        int entrySize = Short.BYTES + Float.BYTES;
+        int listSize = tail + Integer.BYTES + RowLayout.ENTRY_GROUP_LENGTH * entrySize;
+        List<Consumer<byte[]>> corruptions = List.of(
+                bytes -> Bytes.setInt(bytes, tail - Integer.BYTES, RowLayout.OVERFLOW_FLAG),
+                bytes -> Bytes.setInt(bytes, tail, -1),
+                bytes -> Bytes.setInt(bytes, tail, 2),
+                bytes -> Bytes.setShort(bytes, tail + Integer.BYTES + entrySize, (short) 1024),
+                bytes -> IntStream.range(0, RowLayout.ENTRY_GROUP_LENGTH)
+                        .forEach(
+                                entry -> Bytes.setShort(bytes, tail + Integer.BYTES + entry * entrySize, (short) 1024)),
+                bytes -> Bytes.setInt(bytes, listSize, Bytes.getInt(bytes, listSize) + Long.BYTES));
+        for (Consumer<byte[]> corruption : corruptions) {
+            byte[] bytes = valid.clone();
+            corruption.accept(bytes);
+            assertFails(Code.INVALID_ARGUMENT, () -> importRow(bytes, 0));
+        }
+        byte[] nullList = Arrays.copyOf(valid, listSize + Integer.BYTES);
+        Bytes.setInt(nullList, listSize, RowLayout.NULL_SIZE);
+        assertFails(Code.INVALID_ARGUMENT, () -> importRow(nullList, 0));
+        assertFails(Code.INVALID_ARGUMENT, () -> importRow(Arrays.copyOf(valid, valid.length - 1), 0));
+        assertFails(Code.INVALID_ARGUMENT, () -> importRow(Arrays.copyOf(valid, valid.length + 1), 0));
+        assertFails(Code.INVALID_ARGUMENT, () -> importRow(valid, 100));
+
+        importRow(valid, 7);
+        assertFrameMatches(decoder, FEATURES, tables, List.of(row, row.withOrdinal(7)));
+    }
+
+    private void importRow(byte[] bytes, int ordinal) {
+        table.importRows(new ConvertedRows(FEATURES, 1, new int[] {ordinal}, bytes, 0, bytes.length));
     }
 
     @Test

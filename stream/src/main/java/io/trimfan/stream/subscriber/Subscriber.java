@@ -35,6 +35,7 @@ public final class Subscriber {
     private @Nullable String address;
     private @Nullable Session session;
     private @Nullable String lastFailure;
+    private Runnable failureListener = () -> {};
 
     /** The proofs of a publisher whose store's ID fails {@code storeFilter} are revoked: its rows may be outdated by any amount. */
     public Subscriber(
@@ -43,6 +44,11 @@ public final class Subscriber {
         this.clock = clock;
         this.directory = directory;
         this.consumer = consumer;
+    }
+
+    /** {@code listener} runs after each connection that has failed. */
+    public void setFailureListener(Runnable listener) {
+        failureListener = listener;
     }
 
     /** Moves the subscription to {@code newAddress}. Null suspends it. */
@@ -152,6 +158,7 @@ public final class Subscriber {
             }
             lastFailure = reason;
             session = null;
+            failureListener.run();
         }
     }
 }

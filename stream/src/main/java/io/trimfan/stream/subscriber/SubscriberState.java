@@ -17,6 +17,7 @@ public final class SubscriberState {
     private final BitSet forkedOrdinals = new BitSet();
     private History history = History.EMPTY;
     private Position position = Position.ofBatch(0);
+    private int lastBatch;
 
     public History getHistory() {
         return history;
@@ -52,6 +53,7 @@ public final class SubscriberState {
     public void recordEntry(int ordinal, int batch) {
         batches.setBatch(ordinal, batch);
         forkedOrdinals.clear(ordinal);
+        lastBatch = Math.max(lastBatch, batch);
     }
 
     /** Voids the batches that {@code newHistory} does not include. */
@@ -63,11 +65,12 @@ public final class SubscriberState {
             forkedOrdinals.set(ordinal);
         }
         position = position.truncateAfter(lastCommonBatch);
+        lastBatch = Math.min(lastBatch, lastCommonBatch);
         history = newHistory;
     }
 
     public SubscriptionRequest createRequest(SubscriptionRequest.Content content, Signature features, long byteLimit) {
         return new SubscriptionRequest(
-                content, features, byteLimit, history.selectLatest().id(), position, forkedOrdinals);
+                content, features, byteLimit, history.selectLatest().id(), position, lastBatch, forkedOrdinals);
     }
 }

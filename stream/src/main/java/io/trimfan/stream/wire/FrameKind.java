@@ -34,7 +34,15 @@ public enum FrameKind {
     /** See {@link RowCodec}. */
     COPIES(15),
     /** Full rows for a standby. The publisher defines their format. */
-    REPLICA_ENTRIES(16);
+    REPLICA_ENTRIES(16),
+    /** {@link LoadReport}, about four times per second during a load. */
+    LOAD_REPORT(20),
+    /** The answer to a report: its table's ID and the address to load from, each as JSON. */
+    LOAD_SOURCE(21),
+    /** A relay's rows. See {@link RowCodec}. */
+    CONVERTED_ROWS(22),
+    /** Entries without fields: ordinals that a pass has not brought up to date, which a subscriber treats as forked. */
+    FORKED_ORDINALS(23);
 
     private static final FrameKind[] KINDS = values();
 

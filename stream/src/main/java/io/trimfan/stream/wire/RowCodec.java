@@ -3,6 +3,7 @@ package io.trimfan.stream.wire;
 import io.trimfan.core.Bytes;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import java.util.BitSet;
@@ -14,10 +15,21 @@ import java.util.stream.IntStream;
 
 /**
  * The frames of a leaf's table. One of rows has the keys, the subscribed features that these rows lack, and the values. One of
- * copies has each key with its source's ordinal and revision.
+ * copies has each key with its source's ordinal and revision. One of converted rows has only ordinals as keys.
  */
 public final class RowCodec {
     private RowCodec() {}
+
+    /** Returns the indexes in {@code features} of those that {@code rowFeatures} lacks. */
+    public static BitSet findMissingFeatures(Signature features, Signature rowFeatures) {
+        List<Feature> allFeatures = features.getFeatures();
+        BitSet missingFeatures = new BitSet();
+        for (int index = 0; index < allFeatures.size(); index++) {
+            missingFeatures.set(
+                    index, rowFeatures.indexOf(allFeatures.get(index).name()) < 0);
+        }
+        return missingFeatures;
+    }
 
     /** Collects rows that have the same features. */
     public static final class RowEncoder {
@@ -113,6 +125,17 @@ public final class RowCodec {
             values = Bytes.ensureCapacity(values, valueSize + RowBlock.PADDING_SIZE);
             System.arraycopy(reader.getBytes(), reader.skipBytes(valueSize), values, 0, valueSize);
             return new RowBlock(rowFeatures, count, ordinals, ids, revisions, values, valueSize);
+        }
+
+        /** The result shares the array of {@code reader}. */
+        public ConvertedRows readConvertedRows(EntryReader entries, WireReader reader) {
+            int count = reserveEntries(entries);
+            for (int index = 0; index < count; index++) {
+                ordinals[index] = entries.readOrdinal();
+            }
+            Signature rowFeatures = featuresByMissing.computeIfAbsent(reader.readBitSet(), this::omitFeatures);
+            int size = reader.readCount();
+            return new ConvertedRows(rowFeatures, count, ordinals, reader.getBytes(), reader.skipBytes(size), size);
         }
 
         public RowCopies readCopies(EntryReader entries, WireReader reader) {

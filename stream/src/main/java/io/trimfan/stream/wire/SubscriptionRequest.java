@@ -10,10 +10,17 @@ import java.util.List;
  * @param features is empty unless {@code content} is {@code ROWS}
  * @param byteLimit the publisher sends no further block once the connection's blocks have had this many bytes
  * @param epochId the epoch that {@code position} refers to. The publisher closes the connection when it has another.
+ * @param lastBatch the subscriber has no content of a later batch, except at {@code forkedOrdinals}
  * @param forkedOrdinals the ordinals whose content came from batches that this epoch does not include
  */
 public record SubscriptionRequest(
-        Content content, Signature features, long byteLimit, long epochId, Position position, BitSet forkedOrdinals) {
+        Content content,
+        Signature features,
+        long byteLimit,
+        long epochId,
+        Position position,
+        int lastBatch,
+        BitSet forkedOrdinals) {
     public static final Signature NO_FEATURES = Signature.of(List.of());
 
     /** The names are part of the wire format. */
@@ -29,7 +36,7 @@ public record SubscriptionRequest(
     public void writeTo(WireWriter writer) {
         writer.writeJson(content).writeJson(features).writeVarint(byteLimit).writeSigned(epochId);
         position.writeTo(writer);
-        writer.writeBitSet(forkedOrdinals);
+        writer.writeVarint(lastBatch).writeBitSet(forkedOrdinals);
     }
 
     public static SubscriptionRequest readFrom(WireReader reader) {
@@ -39,6 +46,7 @@ public record SubscriptionRequest(
                 reader.readVarint(),
                 reader.readSigned(),
                 Position.readFrom(reader),
+                reader.readInt(),
                 reader.readBitSet());
     }
 }

@@ -47,7 +47,8 @@ class BackfillTest {
             cluster.enableResidentRows();
         }
         cluster.forEachProcess(process -> process.hasLatencyOutliers = false);
-        runCompleteTraffic(5000);
+        // Long enough for both roots to cache every user.
+        runCompleteTraffic(15_000);
     }
 
     @Test

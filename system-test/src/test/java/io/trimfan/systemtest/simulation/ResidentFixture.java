@@ -9,10 +9,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.UnscoredReason;
+import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.stream.RelayListener;
 import io.trimfan.stream.RowListener;
 import io.trimfan.systemtest.simulation.SimulatedCluster.Root;
 import java.util.HashMap;
@@ -34,6 +36,8 @@ final class ResidentFixture {
     final ResidentOracle oracle;
     /** By leaf, the rows with values that the stream has brought. */
     final Multiset<String> streamedRows = HashMultiset.create();
+    /** By leaf, those of them that came from another leaf. */
+    final Multiset<String> relayedRows = HashMultiset.create();
     /** By leaf, the revisions that the stream has brought without values. */
     final Multiset<String> copiedRows = HashMultiset.create();
 
@@ -208,13 +212,13 @@ final class ResidentFixture {
         return cluster.leaves.get(leafId).models().getState().tables().paused();
     }
 
-    private final class ObservedTable implements RowListener {
+    private final class ObservedTable implements RelayListener {
         private final String leafId;
-        private final RowListener table;
+        private final RelayListener table;
 
         ObservedTable(SimulatedProcess leaf, RowListener table) {
             leafId = leaf.name;
-            this.table = table;
+            this.table = (RelayListener) table;
         }
 
         @Override
@@ -227,6 +231,24 @@ final class ResidentFixture {
             oracle.checkStreamedFeatures(leafId, block.features());
             streamedRows.add(leafId, block.rowCount());
             table.onRows(block);
+        }
+
+        @Override
+        public void onConvertedRows(ConvertedRows rows) {
+            oracle.checkStreamedFeatures(leafId, rows.features());
+            streamedRows.add(leafId, rows.rowCount());
+            relayedRows.add(leafId, rows.rowCount());
+            table.onConvertedRows(rows);
+        }
+
+        @Override
+        public boolean isIntact() {
+            return table.isIntact();
+        }
+
+        @Override
+        public int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
+            return table.exportRows(fromOrdinal, toOrdinal, sink);
         }
 
         @Override

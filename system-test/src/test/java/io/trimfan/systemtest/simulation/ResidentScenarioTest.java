@@ -16,10 +16,12 @@ import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +168,33 @@ class ResidentScenarioTest {
     }
 
     /** The index of this many rows takes several frames. */
+    @Test
+    void rollbacksInARowToDisjointVersionsStayResidentAfterARestart() {
+        List<Feature> features = Stream.of("first", "second", "third")
+                .map(name -> Feature.of(name, Scope.CANDIDATE, ValueType.INT64).withDimension(40))
+                .toList();
+        cluster.store.backfillGroup(cluster.registry.addGroup("vectors", features));
+        startCluster();
+        List<String> versions = features.stream()
+                .map(feature ->
+                        fixture.deployVersion("click", other -> other.name().equals(feature.name())))
+                .toList();
+        cluster.events.advanceMillis(3000);
+        List.of("p0-0", "p0-1", "p1-0", "p1-1").forEach(candidates::restartLeaf);
+        cluster.events.advanceMillis(1500);
+        fixture.relayedRows.clear();
+        fixture.scheduleUpdates(50, 4000);
+
+        fixture.changeDeployment(() -> cluster.registry.rollBack("click", versions.get(1)));
+        List<ScoreResult> results = new ArrayList<>(fixture.runCompleteTraffic(200));
+        fixture.changeDeployment(() -> cluster.registry.rollBack("click", versions.get(0)));
+        results.addAll(fixture.runCompleteTraffic(4000));
+
+        assertThat(results).allMatch(ResidentScenarioTest::fetchedNoValues);
+        assertThat(results.getLast().results().getFirst().version()).isEqualTo(versions.get(0));
+        assertThat(fixture.relayedRows.elementSet()).hasSizeGreaterThanOrEqualTo(3);
+    }
+
     @Test
     void restartedRootsNameEveryRowOnceTheirIndexHasLoaded() {
         ResidentFixture large = new ResidentFixture(1, 20_000);

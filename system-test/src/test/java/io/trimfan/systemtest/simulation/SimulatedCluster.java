@@ -43,6 +43,7 @@ import io.trimfan.stream.IndexListener;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.StreamClient;
+import io.trimfan.stream.relay.RelayServer;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.CatalogReply;
@@ -51,6 +52,7 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -76,6 +78,8 @@ final class SimulatedCluster implements AutoCloseable {
             LeafMetrics metrics,
             MeterRegistry meters) {}
 
+    private record Relay(SimulatedProcess process, RelayServer server) {}
+
     record Publisher(SimulatedProcess process, PublisherEngine engine, MeterRegistry meters) {}
 
     final EventQueue events = new EventQueue();
@@ -92,6 +96,8 @@ final class SimulatedCluster implements AutoCloseable {
     final List<ScoreResult> results = new ArrayList<>();
 
     /** Applies to leaves started from now on. */
+    boolean hasRelays = true;
+
     long tableBytes = 64 << 20;
     /** Applies to roots started from now on. */
     boolean trimming = true;
@@ -116,6 +122,7 @@ final class SimulatedCluster implements AutoCloseable {
     int refusedConnectionCount;
 
     private final Duration maxBatchWait;
+    private final Map<String, Relay> relays = new HashMap<>();
     private final MeterRegistry rootMeters = new SimpleMeterRegistry();
 
     SimulatedCluster(long seed, int replicaCount) {
@@ -152,7 +159,12 @@ final class SimulatedCluster implements AutoCloseable {
         MeterRegistry meters = new SimpleMeterRegistry();
         TableMemory memory = new TableMemory(tableBytes);
         StreamBudget budget = new StreamBudget(process.getNanoTime());
-        ResidentTables tables = new ResidentTables(process, createStream(process), memory, budget, meters);
+        ResidentTables tables = new ResidentTables(
+                process,
+                createStream(process, hasRelays ? createRelay(process, meters) : null),
+                memory,
+                budget,
+                meters);
         ModelManager models = new ModelManager(
                 new LeafIdentity(SimulatedRegistry.CLUSTER_ID, partition, leafId),
                 process,
@@ -206,8 +218,19 @@ final class SimulatedCluster implements AutoCloseable {
         engine.start();
     }
 
-    private RowStream createStream(SimulatedProcess process) {
-        RowStream client = new StreamClient(process, createPublisherConnector(process), Credentials.NONE, process.name);
+    /** A relay's address is its leaf's ID. */
+    private RelayServer createRelay(SimulatedProcess process, MeterRegistry meters) {
+        RelayServer server = new RelayServer(Credentials.NONE, meters.counter("trimfan.leaf.relayed.bytes")::increment);
+        relays.put(process.name, new Relay(process, server));
+        return server;
+    }
+
+    private RowStream createStream(SimulatedProcess process, RelayServer relay) {
+        StreamClient client =
+                new StreamClient(process, createPublisherConnector(process), Credentials.NONE, process.name);
+        if (relay != null) {
+            client.enableRelay(relay, process.name);
+        }
         return new RowStream() {
             @Override
             public void setPublishers(String clusterId, List<String> addresses) {
@@ -229,11 +252,19 @@ final class SimulatedCluster implements AutoCloseable {
     private Connector createPublisherConnector(SimulatedProcess process) {
         return (address, listener) -> {
             Publisher publisher = publishers.get(address);
-            if (publisher.process.crashed) {
+            SimulatedProcess peer = publisher == null ? relays.get(address).process : publisher.process;
+            if (peer.crashed) {
                 process.execute(() -> listener.onClose(new ConnectException("Connection refused")));
             } else {
                 SimulatedLink.connect(
-                        events, random, process, listener, publisher.process, publisher.engine.createListener());
+                        events,
+                        random,
+                        process,
+                        listener,
+                        peer,
+                        publisher == null
+                                ? relays.get(address).server.createListener()
+                                : publisher.engine.createListener());
             }
         };
     }
@@ -356,7 +387,7 @@ final class SimulatedCluster implements AutoCloseable {
                 rootId, Credentials.NONE, rootCacheBytes, trimming, true, maxBatchWait, random.nextLong());
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
-        RowStream stream = createStream(process);
+        RowStream stream = createStream(process, null);
         var _ = stream.subscribeIndex(new IndexUpdater(engine.getIndex(), engine.getIndexBatches(), process));
         registry.watchState(process, state -> {
             stream.setPublishers(state.clusterId(), state.publishers());

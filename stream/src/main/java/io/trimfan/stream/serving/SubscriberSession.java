@@ -1,9 +1,10 @@
-package io.trimfan.publisher.serving;
+package io.trimfan.stream.serving;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
+import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
@@ -25,18 +26,18 @@ final class SubscriberSession implements LinkListener {
     /** A connection is closed after one to two such intervals without a frame. */
     private static final long SILENCE_CHECK_NANOS = SECONDS.toNanos(10);
 
-    private final StreamServer server;
+    private final SessionServer server;
     private final WireReader reader = new WireReader();
     private final WireWriter frame = new WireWriter();
     private @Nullable Link link;
     private Scheduler.@Nullable ScheduledTask silenceCheck;
     private @Nullable String nodeId;
     private @Nullable PublisherStatus sentStatus;
-    private @Nullable PassSender sender;
+    private @Nullable SubscriptionSender sender;
     private boolean hasReceivedFrame;
     private boolean closed;
 
-    SubscriberSession(StreamServer server) {
+    SubscriberSession(SessionServer server) {
         this.server = server;
     }
 
@@ -80,6 +81,10 @@ final class SubscriberSession implements LinkListener {
             sender.acknowledgeBytes(reader.readVarint());
         } else if (kind == FrameKind.BYTE_LIMIT && sender != null) {
             sender.setByteLimit(reader.readVarint());
+        } else if (kind == FrameKind.LOAD_REPORT) {
+            LoadReport report = reader.readJson(LoadReport.class);
+            String source = server.selectSource(report, getLink().getScheduler().getNanoTime());
+            frame.writeJson(report.tableId()).writeJson(source).sendFrame(getLink(), FrameKind.LOAD_SOURCE);
         } else {
             throw new ProtocolException("unexpected stream frame %s from %s", kind, nodeId);
         }
@@ -88,7 +93,7 @@ final class SubscriberSession implements LinkListener {
     @Override
     public void onClose(@Nullable Throwable cause) {
         closed = true;
-        server.removeSession(this, sender != null);
+        server.removeSession(this);
         if (silenceCheck != null) {
             silenceCheck.cancel();
         }

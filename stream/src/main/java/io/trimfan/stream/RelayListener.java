@@ -1,0 +1,15 @@
+package io.trimfan.stream;
+
+import io.trimfan.resident.ConvertedRows;
+import java.util.function.Consumer;
+
+/** A table that can load from another leaf's table of the same features, and serve such a load. */
+public interface RelayListener extends RowListener {
+    void onConvertedRows(ConvertedRows rows);
+
+    /** Whether the table has every row that this listener was given. */
+    boolean isIntact();
+
+    /** See {@link io.trimfan.resident.table.RowTable#exportRows}. */
+    int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink);
+}

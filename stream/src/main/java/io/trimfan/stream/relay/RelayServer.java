@@ -1,0 +1,88 @@
+package io.trimfan.stream.relay;
+
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.node.Credentials;
+import io.trimfan.stream.serving.SessionServer;
+import io.trimfan.stream.serving.SubscriptionSender;
+import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.LoadReport;
+import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.SubscriptionRequest;
+import io.trimfan.transport.Link;
+import io.trimfan.transport.ProtocolException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the first pass of a leaf's tables to other leaves, while the tables are still loading. It has the status of the leaf's
+ * publisher. Only the stream's thread uses it, and its links must be on that thread.
+ */
+public final class RelayServer extends SessionServer {
+    private final IntConsumer byteListener;
+    private final List<RelayedTable> tables = new ArrayList<>();
+    private final List<RelaySender> senders = new CopyOnWriteArrayList<>();
+
+    /** {@code byteListener} gets the length of each frame of a subscription. */
+    public RelayServer(Credentials credentials, IntConsumer byteListener) {
+        super(credentials, new PublisherStatus(0, false, false, false, History.EMPTY, ""));
+        this.byteListener = byteListener;
+    }
+
+    public void addTable(RelayedTable table) {
+        tables.add(table);
+    }
+
+    public void removeTable(RelayedTable table) {
+        tables.remove(table);
+        sendBlocks();
+    }
+
+    /** Adopts the latest history among {@code statuses}, if any publisher is ready. */
+    public void followPublishers(List<PublisherStatus> statuses) {
+        statuses.stream()
+                .filter(PublisherStatus::ready)
+                .max(Comparator.comparing(status -> status.history().selectLatest()))
+                .filter(status -> !status.history().equals(getStatus().history()))
+                .ifPresent(this::publishChange);
+    }
+
+    /** Runs after a table has advanced. */
+    public void sendBlocks() {
+        senders.forEach(RelaySender::handleBatch);
+    }
+
+    @Override
+    protected SubscriptionSender createSender(Link link, SubscriptionRequest request) {
+        if (request.content() != SubscriptionRequest.Content.ROWS
+                || request.position().baseBatch() != 0) {
+            throw new ProtocolException(
+                    "a relay serves only the first pass of a table, not content=%s at %s",
+                    request.content(), request.position());
+        }
+        RelaySender sender = new RelaySender(this, link, request, byteListener);
+        senders.add(sender);
+        return sender;
+    }
+
+    @Override
+    protected String selectSource(LoadReport report, long nowNanos) {
+        throw new ProtocolException(
+                "a relay got the load report of %s, expected a subscription", report.relayAddress());
+    }
+
+    @Nullable
+    RelayedTable findTable(Signature features) {
+        return tables.stream()
+                .filter(table -> table.canRelay(features))
+                .findFirst()
+                .orElse(null);
+    }
+
+    void removeSender(RelaySender sender) {
+        senders.remove(sender);
+    }
+}
