@@ -89,7 +89,7 @@ public final class LeafServer implements AutoCloseable {
                     .toString();
             streamScheduler.execute(() -> stream.enableRelay(relay, relayAddress));
         }
-        tables = new ResidentTables(streamScheduler, stream, tableMemory, budget, meterRegistry);
+        tables = new ResidentTables(streamScheduler, stream, tableMemory, budget, options.partition(), meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());

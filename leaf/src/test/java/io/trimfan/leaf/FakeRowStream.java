@@ -5,8 +5,12 @@ import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.resident.warmup.SampleRow;
 import io.trimfan.stream.IndexListener;
+import io.trimfan.stream.ResidentSetChannel;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.RowStream;
+import io.trimfan.stream.wire.LeafCapacity;
+import io.trimfan.stream.wire.RequestSample;
+import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.transport.StreamPosition;
 import io.trimfan.transport.TablePosition;
 import java.util.ArrayList;
@@ -14,8 +18,10 @@ import java.util.List;
 import java.util.Map;
 
 /** A publisher that sends rows only when a test says so. */
-final class FakeRowStream implements RowStream {
+final class FakeRowStream implements RowStream, ResidentSetChannel {
     boolean connected = true;
+    ResidentSetStatus residentSet;
+    LeafCapacity reportedCapacity;
     private final List<FakeSubscription> subscriptions = new ArrayList<>();
 
     /** Returns the names of each open subscription's features, joined, in the order of subscription. */
@@ -42,6 +48,26 @@ final class FakeRowStream implements RowStream {
 
     @Override
     public void setPublishers(String clusterId, List<String> addresses) {}
+
+    @Override
+    public ResidentSetChannel openResidentSetChannel() {
+        return this;
+    }
+
+    @Override
+    public ResidentSetStatus findStatus() {
+        return residentSet;
+    }
+
+    @Override
+    public void sendCapacity(LeafCapacity capacity) {
+        reportedCapacity = capacity;
+    }
+
+    @Override
+    public void sendSample(RequestSample sample) {
+        throw new UnsupportedOperationException();
+    }
 
     @Override
     public Subscription subscribeIndex(IndexListener listener) {
@@ -72,6 +98,9 @@ final class FakeRowStream implements RowStream {
         public void close() {
             subscriptions.remove(this);
         }
+
+        @Override
+        public void truncateOrdinals(int ordinalCount) {}
 
         @Override
         public void narrowFeatures(Signature remaining) {

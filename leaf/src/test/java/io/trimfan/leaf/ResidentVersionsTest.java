@@ -37,7 +37,7 @@ class ResidentVersionsTest {
     private final FakeRowStream stream = new FakeRowStream();
     private final TableMemory memory = new TableMemory(8 << 20);
     private final ResidentTables tables =
-            new ResidentTables(scheduler, stream, memory, new StreamBudget(0), new SimpleMeterRegistry());
+            new ResidentTables(scheduler, stream, memory, new StreamBudget(0), "p0", new SimpleMeterRegistry());
     private final ModelManager models = new ModelManager(
             new LeafIdentity("cluster", "p0", "p0-0"), scheduler, ResidentVersionsTest::loadModel, tables);
     private Deployment deployment = Deployment.of("click", "abcdef", 1, CHANGE);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.publisher.replica.ReplicaConsumer;
+import io.trimfan.publisher.residency.ResidentSet;
 import io.trimfan.publisher.serving.StreamServer;
 import io.trimfan.publisher.source.CandidateStore;
 import io.trimfan.publisher.source.FeedLog;
@@ -53,6 +54,7 @@ public final class PublisherEngine {
     private final long instanceId;
     private final Consumer<RuntimeException> failureHandler;
     private final RowTable table = new RowTable();
+    private final ResidentSet residentSet;
     private final SourceContext source;
     private final StreamServer server;
     private final PublisherDirectory directory;
@@ -68,7 +70,7 @@ public final class PublisherEngine {
 
     /**
      * {@code connector} runs on the thread of {@code scheduler}. {@code failureHandler} gets the failure after which the publisher
-     * has stopped, as when the rows do not fit.
+     * has stopped, as when the active publisher's rows do not fit.
      */
     public PublisherEngine(
             PublisherSettings settings,
@@ -81,12 +83,14 @@ public final class PublisherEngine {
         this.failureHandler = failureHandler;
         random = new SplittableRandom(settings.seed());
         instanceId = random.nextLong();
+        residentSet = new ResidentSet(table, settings.limits(), instanceId, meterRegistry);
         source = new SourceContext(
                 scheduler,
                 store,
                 new StoreFeed(scheduler, store.getShardCount()),
                 table,
                 settings.limits(),
+                residentSet,
                 meterRegistry.counter("trimfan.publisher.fetch.rows"),
                 meterRegistry.counter("trimfan.publisher.comparisons"),
                 this::publishChange,
@@ -96,6 +100,7 @@ public final class PublisherEngine {
                 settings.credentials(),
                 new PublisherStatus(instanceId, false, false, false, History.EMPTY, ""),
                 settings.maxBlockOrdinalCount(),
+                residentSet,
                 meterRegistry);
         directory =
                 new PublisherDirectory(connector, settings.credentials(), settings.nodeId(), true, this::followPeers);
@@ -148,6 +153,7 @@ public final class PublisherEngine {
         }
         scheduler.schedule(PublisherDirectory.TICK_NANOS, this::handleTick);
         directory.handleTick();
+        residentSet.handleTick(follower == null ? directory.findResidentSet() : null);
         List<FeedLog> logs = source.feed().getLogs();
         long[] provenNanos = table.getProvenNanos();
         for (int shard = 0; shard < logs.size(); shard++) {
@@ -261,6 +267,7 @@ public final class PublisherEngine {
                     table.getRowCount(RowState.CURRENT),
                     table.getByteCount() >> 20);
         }
+        server.setResidentSet(residentSet.getStatus());
         server.publishChange(new PublisherStatus(
                 instanceId,
                 follower != null,

@@ -48,6 +48,14 @@ final class CheckedTable implements RelayListener {
         subscription.narrowFeatures(narrowerFeatures);
     }
 
+    void truncateOrdinals(int count) {
+        if (count < ordinalCount) {
+            ordinalCount = count;
+            entryByOrdinal.keySet().removeIf(ordinal -> ordinal >= count);
+            subscription.truncateOrdinals(count);
+        }
+    }
+
     boolean hasRow(CheckedIndex.Entry named) {
         Entry entry = entryByOrdinal.get(named.ordinal());
         return entry != null && entry.id == named.id() && entry.revision == named.revision();

@@ -6,6 +6,7 @@ import static io.trimfan.publisher.SimulatedStore.QUALITY;
 import static io.trimfan.publisher.SimulatedStore.SHARES;
 import static io.trimfan.publisher.SimulatedStore.TAGS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.publisher.SimulatedCluster.Publisher;
 import io.trimfan.publisher.SimulatedNetwork.Node;
@@ -77,6 +78,39 @@ final class RandomFaultTest {
         cluster.network.runForMillis(MAX_FAULT_MILLIS);
         // A read that is never answered is repeated after 10 s.
         cluster.checkConvergence(25_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void proofsHoldWhileTheResidentSetChanges(long seed) {
+        int entityCount = 2_000;
+        cluster = new SimulatedCluster(seed, entityCount, 1 + (int) (seed % 3));
+        random = cluster.random;
+        cluster.maxBlockOrdinalCount = random.nextInt(10, 100);
+        backup = new TreeMap<>(cluster.store.currentVersions);
+        cluster.setWriteRate(60);
+        cluster.addIndex();
+        cluster.addIndex();
+        cluster.startPublishers();
+        SimulatedRequests requests = new SimulatedRequests(cluster, entityCount + entityCount / 10);
+        requests.idsPerTick = 1_000;
+        SimulatedLeaf leaf = new SimulatedLeaf(cluster, "p0", 1 << 20, 3_000);
+
+        for (int count = 0; count < FAULT_COUNT / 2; count++) {
+            cluster.network.runForMillis(random.nextInt(random.nextBoolean() ? 500 : 6_000));
+            switch (random.nextInt(3)) {
+                case 0 -> leaf.ordinalCount = random.nextInt(1_100, leaf.ordinalCount + 200);
+                case 1 -> requests.shufflePopularity();
+                default -> {}
+            }
+            injectFault();
+        }
+        cluster.network.runForMillis(MAX_FAULT_MILLIS);
+        requests.idsPerTick = 0;
+
+        cluster.checkPartialConvergence(25_000);
+        assertThat(leaf.table.ordinalCount).isLessThanOrEqualTo(leaf.ordinalCount);
+        assertThat(cluster.indexes.getFirst().entryById).hasSizeGreaterThan(600);
     }
 
     private void injectFault() {

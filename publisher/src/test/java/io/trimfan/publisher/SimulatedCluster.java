@@ -161,6 +161,15 @@ final class SimulatedCluster {
 
     /** Stops the writes, and checks that every subscriber then has exactly the store's rows, with a recent proof. */
     void checkConvergence(long millis) {
+        checkConvergence(millis, true);
+    }
+
+    /** Like {@link #checkConvergence(long)}, but the subscribers may lack rows, as long as all lack the same ones. */
+    void checkPartialConvergence(long millis) {
+        checkConvergence(millis, false);
+    }
+
+    private void checkConvergence(long millis, boolean expectsAllRows) {
         writeRate = 0;
         network.runForMillis(millis);
         assertThat(failures).isEmpty();
@@ -170,6 +179,9 @@ final class SimulatedCluster {
                 .filter(version -> store.findLiveVersion(version.id()) != null)
                 .collect(toMap(
                         SimulatedStore.Version::id, version -> version.row().getRevision()));
+        if (!expectsAllRows) {
+            expectedRevisions.keySet().retainAll(indexes.getFirst().entryById.keySet());
+        }
         for (CheckedIndex index : indexes) {
             assertThat(index.entryById.values().stream()
                             .collect(toMap(CheckedIndex.Entry::id, CheckedIndex.Entry::revision)))

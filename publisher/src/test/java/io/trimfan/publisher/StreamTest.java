@@ -1,7 +1,6 @@
 package io.trimfan.publisher;
 
 import static io.trimfan.publisher.SimulatedStore.ADDED;
-import static io.trimfan.publisher.SimulatedStore.CLICKS;
 import static io.trimfan.publisher.SimulatedStore.CONTENT;
 import static io.trimfan.publisher.SimulatedStore.COUNTS;
 import static io.trimfan.publisher.SimulatedStore.EMBEDDING;
@@ -218,19 +217,6 @@ final class StreamTest {
                     .isLessThan(cluster.limits.maxBytes() * 1.01);
         }
         cluster.checkConvergence(40_000);
-    }
-
-    @Test
-    void rowsThatDoNotFitStopThePublisherWithTheSizes() {
-        cluster.limits = new TableLimits(200_000, 0);
-        cluster.addTable(CLICKS);
-        cluster.startPublisher(0);
-        network.runForMillis(5_000);
-        assertThat(cluster.failures)
-                .singleElement()
-                .asString()
-                .contains("do not fit", "give the publisher more memory");
-        assertThat(index.batchCount).isZero();
     }
 
     private void loadSubscribers() {

@@ -8,6 +8,7 @@ import io.trimfan.node.NodeOptions;
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.IndexUpdater;
+import io.trimfan.root.fetch.RequestSampler;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.StreamClient;
 import io.trimfan.transport.netty.EventLoopScheduler;
@@ -52,6 +53,11 @@ final class IndexSubscription implements AutoCloseable {
                 store::hasSameRows);
         subscription = CompletableFuture.supplyAsync(
                 () -> stream.subscribeIndex(new IndexUpdater(index, batches, scheduler)), scheduler);
+    }
+
+    /** Reports the requests of {@code sampler} whenever the publishers ask for them. */
+    void startSampling(RequestSampler sampler) {
+        scheduler.execute(() -> sampler.sendSamples(stream.openResidentSetChannel(), scheduler));
     }
 
     void setPublishers(String clusterId, List<String> addresses) {

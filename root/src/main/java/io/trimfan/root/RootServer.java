@@ -111,6 +111,9 @@ public final class RootServer implements AutoCloseable {
                 ? new IndexSubscription(
                         engine.getIndex(), engine.getIndexBatches(), store.getIdentity(), node, sslContext)
                 : null;
+        if (indexSubscription != null) {
+            indexSubscription.startSampling(engine.getSampler());
+        }
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {
             meterRegistry.gauge(

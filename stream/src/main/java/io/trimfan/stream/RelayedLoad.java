@@ -36,6 +36,7 @@ final class RelayedLoad extends TrackedLoad implements RelayedTable {
     public boolean canRelay(Signature features) {
         return columns.getId().equals(features.getId())
                 && columns.getId().equals(consumer.getFeatures().getId())
+                && !consumer.hasUnconfirmedTruncation()
                 && table.isIntact();
     }
 

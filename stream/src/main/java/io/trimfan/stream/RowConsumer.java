@@ -17,10 +17,14 @@ import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.TablePosition;
+import java.util.BitSet;
 
 /** The subscription of one of a leaf's tables. */
 final class RowConsumer implements StreamConsumer {
     private static final int ALLOWANCE_TOLERANCE_DIVISOR = 8;
+
+    /** A publisher that has sent this many batches since a repair has closed every batch that it had begun during the repair. */
+    private static final int CONFIRMATION_BATCH_COUNT = 16;
 
     private final RowListener listener;
     private final SubscriberState state = new SubscriberState();
@@ -31,6 +35,8 @@ final class RowConsumer implements StreamConsumer {
     private long receivedBytes;
 
     private long byteLimit = RowStream.UNLIMITED_BYTES;
+    private int connectionBatchCount;
+    private boolean isTruncationUnconfirmed;
     private boolean closed;
     private Runnable progressListener = () -> {};
 
@@ -50,6 +56,11 @@ final class RowConsumer implements StreamConsumer {
 
     SubscriberState getState() {
         return state;
+    }
+
+    /** Whether it has dropped ordinals that a publisher may still have. */
+    boolean hasUnconfirmedTruncation() {
+        return isTruncationUnconfirmed;
     }
 
     int getOrdinalCount() {
@@ -83,6 +94,13 @@ final class RowConsumer implements StreamConsumer {
         return true;
     }
 
+    /** The caller then starts a new connection, which repairs the dropped ordinals like those of a fork. */
+    void truncateOrdinals(int count) {
+        state.getForkedOrdinals().set(Math.min(count, ordinalCount), ordinalCount);
+        ordinalCount = Math.min(count, ordinalCount);
+        isTruncationUnconfirmed = true;
+    }
+
     /** Ends the calls of the listener, also from within one. */
     void close() {
         closed = true;
@@ -94,6 +112,7 @@ final class RowConsumer implements StreamConsumer {
         state.adoptHistory(history);
         byteLimit = getByteAllowance();
         receivedBytes = 0;
+        connectionBatchCount = 0;
         return state.createRequest(SubscriptionRequest.Content.ROWS, decoder.getFeatures(), byteLimit);
     }
 
@@ -135,7 +154,19 @@ final class RowConsumer implements StreamConsumer {
         state.setPosition(progress.position());
         progressListener.run();
         if (progress.caughtUp()) {
+            if (++connectionBatchCount == CONFIRMATION_BATCH_COUNT) {
+                confirmTruncation(progress.position().baseBatch());
+            }
             listener.onBatchEnd();
+        }
+    }
+
+    /** The repair has sent no row for the dropped ordinals, so they are empty in {@code batch}, and later requests need not list them. */
+    private void confirmTruncation(int batch) {
+        isTruncationUnconfirmed = false;
+        BitSet forked = state.getForkedOrdinals();
+        for (int ordinal = forked.nextSetBit(ordinalCount); ordinal >= 0; ordinal = forked.nextSetBit(ordinal + 1)) {
+            state.recordEntry(ordinal, batch);
         }
     }
 

@@ -27,6 +27,12 @@ public interface RowStream {
         void narrowFeatures(Signature features);
 
         /**
+         * The listener has dropped its rows from {@code ordinalCount} on, which is its count from now on. It gets any of them that a
+         * publisher still has again.
+         */
+        void truncateOrdinals(int ordinalCount);
+
+        /**
          * Lets the subscription receive {@code byteCount} more bytes, and the row that reaches them. It starts without a limit. One that has
          * waited gets each ordinal that has changed meanwhile once.
          */
@@ -41,6 +47,9 @@ public interface RowStream {
 
     /** Names the cluster, and the {@code host:port} of publishers that it has. Earlier addresses may still be tried. */
     void setPublishers(String clusterId, List<String> addresses);
+
+    /** Keeps the connections to the publishers open from now on, also without a subscription. */
+    ResidentSetChannel openResidentSetChannel();
 
     Subscription subscribeIndex(IndexListener listener);
 

@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The subscriptions of a root or a leaf. Without any, it has no connection and no timer. */
+/** The subscriptions of a root or a leaf. Without any, or a channel, it has no connection and no timer. */
 public final class StreamClient implements RowStream {
     private record Relay(RelayServer server, SourceSelector sources) {}
 
@@ -27,6 +27,7 @@ public final class StreamClient implements RowStream {
     private final List<OpenSubscription> subscriptions = new CopyOnWriteArrayList<>();
     private Scheduler.@Nullable ScheduledTask tick;
     private @Nullable Relay relay;
+    private boolean hasChannel;
 
     /** For a node without a feature store, which cannot check whose proofs it gets. */
     public StreamClient(Scheduler scheduler, Connector connector, Credentials credentials, String nodeId) {
@@ -61,9 +62,16 @@ public final class StreamClient implements RowStream {
         if (relay != null) {
             relay.server.setClusterId(clusterId);
         }
-        if (!subscriptions.isEmpty()) {
+        if (tick != null) {
             directory.openConnections();
         }
+    }
+
+    @Override
+    public ResidentSetChannel openResidentSetChannel() {
+        hasChannel = true;
+        startTicking();
+        return new DirectoryChannel(directory);
     }
 
     @Override
@@ -106,6 +114,13 @@ public final class StreamClient implements RowStream {
         subscriptions.forEach(subscription -> subscription.setPublisher(address));
     }
 
+    private void startTicking() {
+        if (tick == null) {
+            tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, this::handleTick);
+            directory.openConnections();
+        }
+    }
+
     private void handleTick() {
         tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, this::handleTick);
         directory.handleTick();
@@ -127,10 +142,7 @@ public final class StreamClient implements RowStream {
             this.closeListener = closeListener;
             subscriber = new Subscriber(directory, consumer, storeFilter, scheduler::getNanoTime);
             subscriptions.add(this);
-            if (tick == null) {
-                tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, StreamClient.this::handleTick);
-                directory.openConnections();
-            }
+            startTicking();
             selectPublisher();
         }
 
@@ -153,7 +165,7 @@ public final class StreamClient implements RowStream {
                 relay.server.removeTable(load);
                 relay.sources.removeLoad(load);
             }
-            if (subscriptions.isEmpty() && tick != null) {
+            if (subscriptions.isEmpty() && !hasChannel && tick != null) {
                 tick.cancel();
                 tick = null;
                 directory.closeConnections();
@@ -167,6 +179,13 @@ public final class StreamClient implements RowStream {
         OpenRowSubscription(RowConsumer consumer, @Nullable RelayedLoad load) {
             super(consumer, consumer::close, load);
             this.consumer = consumer;
+        }
+
+        @Override
+        public void truncateOrdinals(int ordinalCount) {
+            consumer.truncateOrdinals(ordinalCount);
+            subscriber.reconnect();
+            selectPublisher();
         }
 
         @Override

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.resident.ResidentFormat;
@@ -51,6 +52,10 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
      * index, every row would be inline.
      */
     private static final long MIN_LOAD_NANOS = MILLISECONDS.toNanos(1250);
+    /** The loads that follow a shrink of the resident set, before a version counts as failed. Each improves the estimate of its size. */
+    private static final int MAX_SHRINK_COUNT = 4;
+
+    private static final long SHRINK_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
     private static final Logger logger = LoggerFactory.getLogger(ResidentTables.class);
 
@@ -65,6 +70,12 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         String error;
 
         long retryNanos;
+        long failureNanos;
+
+        /** The tables that it had when it ran out of memory, for as long as a smaller resident set could help. */
+        List<StreamedTable> failedTables = List.of();
+
+        int shrinkCount;
 
         Version(Signature signature) {
             features = ResidentFormat.selectCandidateFeatures(signature);
@@ -84,6 +95,9 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private final Counter receivedBytes;
     private final Map<SignatureId, Version> versions = new LinkedHashMap<>();
     private final List<StreamedTable> tables = new ArrayList<>();
+    private final String partition;
+    private @Nullable TableCapacity capacity;
+    private TableCapacity.Outlook outlook = TableCapacity.Outlook.REFUSED;
     private boolean hasPublishers;
     private boolean paused;
     private long reportEndNanos;
@@ -93,7 +107,13 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     /** {@code scheduler} is that of {@code stream}. */
     public ResidentTables(
-            Scheduler scheduler, RowStream stream, TableMemory memory, StreamBudget budget, MeterRegistry registry) {
+            Scheduler scheduler,
+            RowStream stream,
+            TableMemory memory,
+            StreamBudget budget,
+            String partition,
+            MeterRegistry registry) {
+        this.partition = partition;
         this.scheduler = scheduler;
         this.stream = stream;
         this.memory = memory;
@@ -191,6 +211,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         }
         version.connectedNanos = nowNanos;
         version.error = null;
+        version.failedTables = List.of();
         return version;
     }
 
@@ -211,12 +232,31 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
             versions.values().forEach(version -> recordFailure(version, nowNanos));
             releaseUnusedColumns();
         }
+        updateCapacity(nowNanos);
         for (Version version : versions.values()) {
             if (version.error != null && nowNanos - version.retryNanos >= 0) {
+                version.shrinkCount = 0;
+                var _ = planVersion(version, nowNanos);
+            } else if (outlook == TableCapacity.Outlook.FITS
+                    && !version.failedTables.isEmpty()
+                    && nowNanos - version.failureNanos >= SHRINK_RETRY_DELAY_NANOS) {
+                version.shrinkCount++;
                 var _ = planVersion(version, nowNanos);
             }
         }
         publishState(nowNanos);
+    }
+
+    private void updateCapacity(long nowNanos) {
+        if (capacity == null) {
+            capacity = new TableCapacity(stream.openResidentSetChannel(), memory, partition, nowNanos);
+        }
+        List<StreamedTable> missingTables = versions.values().stream()
+                .flatMap(version -> version.failedTables.stream())
+                .filter(table -> !tables.contains(table))
+                .distinct()
+                .toList();
+        outlook = capacity.updateCapacity(tables, missingTables, nowNanos);
     }
 
     private static void recordFailure(Version version, long nowNanos) {
@@ -225,6 +265,10 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
             if (failure != null) {
                 version.error = failure.getMessage();
                 version.retryNanos = nowNanos + RETRY_DELAY_NANOS;
+                version.failureNanos = nowNanos;
+                if (failure.getCode() == Code.RESOURCE_EXHAUSTED && version.shrinkCount < MAX_SHRINK_COUNT) {
+                    version.failedTables = version.tables;
+                }
                 version.tables = List.of();
                 logger.warn("Cannot hold the rows of {}: {}", version.features, version.error);
                 return;
@@ -269,6 +313,9 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         Set<SignatureId> settledIds = new HashSet<>();
         Map<SignatureId, String> errors = new LinkedHashMap<>();
         versions.forEach((id, version) -> {
+            if (!version.failedTables.isEmpty() && outlook != TableCapacity.Outlook.REFUSED) {
+                return;
+            }
             if (version.tables.stream().allMatch(StreamedTable::isConnected)) {
                 version.connectedNanos = nowNanos;
             }

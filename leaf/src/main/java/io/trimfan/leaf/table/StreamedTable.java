@@ -31,6 +31,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     private final Listener listener;
     private final RowStream.RowSubscription subscription;
     private Signature streamedFeatures;
+    private int streamedOrdinalCount;
     private boolean loaded;
     private boolean loading = true;
     private long batchEndNanos;
@@ -106,6 +107,19 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
         subscription.setByteAllowance(isLoading() ? RowStream.UNLIMITED_BYTES : byteCount);
     }
 
+    int getOrdinalCount() {
+        return streamedOrdinalCount;
+    }
+
+    /** Frees the rows from {@code ordinalCount} on. */
+    void truncateOrdinals(int ordinalCount) {
+        if (ordinalCount < streamedOrdinalCount) {
+            streamedOrdinalCount = ordinalCount;
+            table.truncateOrdinals(ordinalCount);
+            subscription.truncateOrdinals(ordinalCount);
+        }
+    }
+
     void close() {
         subscription.close();
         table.close();
@@ -113,6 +127,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
 
     @Override
     public void onOrdinalCount(int ordinalCount) {
+        streamedOrdinalCount = ordinalCount;
         applyChange(() -> table.reserveOrdinals(ordinalCount));
     }
 

@@ -8,6 +8,7 @@ import io.trimfan.stream.serving.SessionServer;
 import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.ReportListener;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.Link;
 import java.util.Locale;
@@ -19,6 +20,7 @@ public final class StreamServer extends SessionServer {
     private final int maxBlockOrdinalCount;
     private final MeterRegistry meterRegistry;
     private final AtomicInteger subscriptionCount = new AtomicInteger();
+    private final ReportListener reportListener;
     private final LoadTracker tracker = new LoadTracker();
 
     public StreamServer(
@@ -26,12 +28,19 @@ public final class StreamServer extends SessionServer {
             Credentials credentials,
             PublisherStatus status,
             int maxBlockOrdinalCount,
+            ReportListener reportListener,
             MeterRegistry meterRegistry) {
         super(credentials, status);
         this.maxBlockOrdinalCount = maxBlockOrdinalCount;
         this.table = table;
+        this.reportListener = reportListener;
         this.meterRegistry = meterRegistry;
         meterRegistry.gauge("trimfan.publisher.subscriptions", subscriptionCount);
+    }
+
+    @Override
+    protected ReportListener getReportListener() {
+        return reportListener;
     }
 
     @Override

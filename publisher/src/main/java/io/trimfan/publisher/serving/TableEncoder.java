@@ -90,8 +90,8 @@ final class TableEncoder implements BlockEncoder {
 
     @Override
     public void sendBlock() {
-        rowsByFeatures.values().forEach(rows -> rows.sendBlock(table.getOrdinalCount(), frame, sink));
-        copies.sendBlock(table.getOrdinalCount(), frame, sink);
+        rowsByFeatures.values().forEach(rows -> rows.sendBlock(table.getContentOrdinalCount(), frame, sink));
+        copies.sendBlock(table.getContentOrdinalCount(), frame, sink);
         if (!skippedOrdinals.isEmpty()) {
             skippedOrdinals.moveEntries(frame, table.getOrdinalCount());
             sink.sendFrame(FrameKind.FORKED_ORDINALS, frame);

@@ -10,8 +10,12 @@ final class OrdinalQueue {
         return size;
     }
 
-    int getFirst() {
-        return ordinals[head];
+    int getOrdinal(int index) {
+        return ordinals[(head + index) % ordinals.length];
+    }
+
+    void clear() {
+        size = 0;
     }
 
     int removeFirst() {

@@ -105,6 +105,18 @@ final class ShardFollower {
         pendingOrdinals.set(ordinal);
     }
 
+    /** Whether the ordinal is stale or unverified. */
+    boolean isPending(int ordinal) {
+        return pendingOrdinals.get(ordinal);
+    }
+
+    /** Precedes an eviction. */
+    void forgetEntity(long id, int ordinal) {
+        fetchById.remove(id);
+        pendingOrdinals.clear(ordinal);
+        unverifiedOrdinals.clear(ordinal);
+    }
+
     /** Treats the entity as named by the feed. */
     void addChangedId(long id) {
         extraChangedIds.add(id);
@@ -181,7 +193,9 @@ final class ShardFollower {
             if (index + 1 < ids.length && ids[index + 1] == id) {
                 continue;
             }
-            if (fetchedCount
+            if (!editor.recordChange(id)) {
+                fetchById.remove(id);
+            } else if (fetchedCount
                     < Math.min(room, (long) fetchSize * MAX_FETCHED_ID_COUNT / CandidateStore.MAX_FETCH_SIZE)) {
                 ids[fetchedCount++] = id;
             } else {
@@ -286,7 +300,7 @@ final class ShardFollower {
         }
         Row row = read.row();
         if (row == null) {
-            editor.removeEntity(id);
+            editor.recordAbsence(id);
             return true;
         }
         boolean expires = read.ttlMillis() != StoredEntity.NEVER;
@@ -303,8 +317,10 @@ final class ShardFollower {
 
     private void markStale(long id) {
         int ordinal = editor.markStale(id);
-        pendingOrdinals.set(ordinal);
-        unverifiedOrdinals.clear(ordinal);
+        if (ordinal != NO_ORDINAL) {
+            pendingOrdinals.set(ordinal);
+            unverifiedOrdinals.clear(ordinal);
+        }
     }
 
     private void requestPage(Listing current) {
@@ -326,15 +342,15 @@ final class ShardFollower {
 
     private void applyPage(Listing current, IdPage page) {
         for (long id : page.ids()) {
-            if (table.findOrdinal(id) == NO_ORDINAL) {
-                int ordinal = editor.markStale(id);
+            int ordinal = table.findOrdinal(id) == NO_ORDINAL ? editor.markStale(id) : NO_ORDINAL;
+            if (ordinal != NO_ORDINAL) {
                 pendingOrdinals.set(ordinal);
                 unverifiedOrdinals.set(ordinal);
             }
         }
         fetchPendingRows();
         String nextCursor = page.nextCursor();
-        if (nextCursor == null) {
+        if (nextCursor == null || !editor.acceptsNewEntities()) {
             listing = null;
         } else {
             current.cursor = nextCursor;

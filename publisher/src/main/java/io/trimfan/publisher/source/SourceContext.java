@@ -1,6 +1,7 @@
 package io.trimfan.publisher.source;
 
 import io.micrometer.core.instrument.Counter;
+import io.trimfan.publisher.residency.ResidentSet;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.transport.Scheduler;
@@ -18,6 +19,7 @@ public record SourceContext(
         StoreFeed feed,
         RowTable table,
         TableLimits limits,
+        ResidentSet residentSet,
         Counter fetchedRows,
         Counter comparisons,
         Runnable batchListener,

@@ -27,6 +27,7 @@ public final class StoreFollower {
     private final RowTable table;
     private final TableEditor editor;
     private final List<ShardFollower> shards;
+    private final SetEditor setEditor;
     private Scheduler.@Nullable ScheduledTask batchTimeout;
     private int nextExpiryOrdinal;
 
@@ -36,10 +37,11 @@ public final class StoreFollower {
         table = context.table();
         int firstBatch = Math.max(table.getBatch(), table.getStateBatches().findLastBatch()) + 1;
         BitSet partialOrdinals = startEpoch(new History.Epoch(epochNumber, epochId, table.getBatch()), firstBatch);
-        editor = new TableEditor(table, context.limits(), firstBatch);
+        editor = new TableEditor(table, context.limits(), context.residentSet(), firstBatch);
         shards = IntStream.range(0, context.store().getShardCount())
                 .mapToObj(shard -> new ShardFollower(shard, context, editor, this::closeFetchedBatch))
                 .toList();
+        setEditor = new SetEditor(context, editor, this::getShardOfId);
         long[] provenNanos = table.getProvenNanos();
         for (int shard = 0; provenNanos != null && shard < shards.size(); shard++) {
             shards.get(shard).inheritProof(provenNanos[shard]);
@@ -59,6 +61,7 @@ public final class StoreFollower {
     public void handleTick() {
         context.applyChange(() -> {
             closeBatch();
+            setEditor.editSet();
             findExpiredRows();
             shards.forEach(ShardFollower::openBatch);
             batchTimeout =
@@ -69,6 +72,7 @@ public final class StoreFollower {
 
     public void stopFollowing() {
         shards.forEach(ShardFollower::stopReading);
+        setEditor.stopEditing();
         if (batchTimeout != null) {
             batchTimeout.cancel();
             batchTimeout = null;
@@ -124,6 +128,10 @@ public final class StoreFollower {
     }
 
     private ShardFollower getShard(int ordinal) {
-        return shards.get(StoreFeed.computeShard(table.getId(ordinal), shards.size()));
+        return getShardOfId(table.getId(ordinal));
+    }
+
+    private ShardFollower getShardOfId(long id) {
+        return shards.get(StoreFeed.computeShard(id, shards.size()));
     }
 }

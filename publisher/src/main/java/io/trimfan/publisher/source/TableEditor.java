@@ -3,10 +3,14 @@ package io.trimfan.publisher.source;
 import static io.trimfan.publisher.table.RowTable.NO_ORDINAL;
 
 import io.trimfan.core.row.Row;
+import io.trimfan.publisher.residency.ResidentSet;
 import io.trimfan.publisher.table.RowState;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.publisher.table.TableLimits;
+import io.trimfan.resident.RowShape;
 import io.trimfan.stream.wire.Position;
+import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** The active publisher's changes of its table, which assign the ordinals. Every caller is inside {@link RowTable#applyChange}. */
@@ -17,48 +21,177 @@ final class TableEditor {
     private static final int MIN_RETENTION_BATCH_COUNT = 13;
     private static final int SPARE_DIVISOR = 10;
 
+    /** Admissions leave this share of a full set's spare ordinals to writes. */
+    private static final int WRITE_RESERVE_DIVISOR = 4;
+
+    /** Bounds a batch's hold of the table's lock. */
+    private static final int MAX_CLEARED_COUNT = 1 << 17;
+
+    private static final int MAX_ABSENT_ID_COUNT = 1 << 16;
+
     private final RowTable table;
     private final TableLimits limits;
+    private final ResidentSet set;
     private final OrdinalQueue emptyOrdinals = new OrdinalQueue();
 
     /** Oldest first. */
     private final OrdinalQueue supersededOrdinals = new OrdinalQueue();
 
-    private int openBatch;
+    /** The superseded ordinals beyond the limit, oldest first. They are cleared instead of reused. */
+    private final OrdinalQueue retiredOrdinals = new OrdinalQueue();
 
-    TableEditor(RowTable table, TableLimits limits, int firstBatch) {
+    /** IDs that a partial set need not admit, because the store lacked them and the feed has not named them since. Oldest first. */
+    private final LinkedHashSet<Long> absentIds = new LinkedHashSet<>();
+
+    private int openBatch;
+    private int ordinalLimit;
+
+    /** No ordinal beyond both this and the limit is in use. */
+    private int vacatedOrdinal;
+
+    private boolean acceptsNewEntities;
+
+    TableEditor(RowTable table, TableLimits limits, ResidentSet set, int firstBatch) {
         this.table = table;
         this.limits = limits;
+        this.set = set;
         openBatch = firstBatch;
-        IntStream.range(0, table.getOrdinalCount())
-                .filter(ordinal -> table.getState(ordinal) == RowState.EMPTY)
-                .forEach(emptyOrdinals::addLast);
-        IntStream.range(0, table.getOrdinalCount())
-                .filter(ordinal -> table.getState(ordinal) == RowState.SUPERSEDED)
-                .mapToLong(ordinal -> (long) table.getStateBatches().getBatch(ordinal) << Integer.SIZE | ordinal)
-                .sorted()
-                .forEach(batchAndOrdinal -> supersededOrdinals.addLast((int) batchAndOrdinal));
+        ordinalLimit = set.getOrdinalLimit();
+        // A table that is not whole yet is listed in any case.
+        set.setPartial(set.isPartial() && table.getProvenNanos() != null);
+        acceptsNewEntities = !set.isPartial();
+        collectFreeOrdinals();
     }
 
     void closeBatch() {
+        for (int count = 0;
+                count < MAX_CLEARED_COUNT && isOld(retiredOrdinals, 0, MIN_RETENTION_BATCH_COUNT);
+                count++) {
+            clearOrdinal(retiredOrdinals.removeFirst());
+        }
         table.getReplication().setPosition(Position.ofBatch(openBatch++));
     }
 
-    /** Withdraws the entity's row from the roots, and returns its ordinal. An unknown entity gets one without a row. */
+    /** No row gets an ordinal from {@code limit} on. The caller moves or removes those that have one. */
+    void setOrdinalLimit(int limit) {
+        boolean affectsTable = limit != ordinalLimit && Math.min(limit, ordinalLimit) < table.getOrdinalCount();
+        ordinalLimit = limit;
+        if (affectsTable) {
+            collectFreeOrdinals();
+        }
+    }
+
+    int getRowLimit() {
+        return TableLimits.computeRowLimit(ordinalLimit);
+    }
+
+    /** Returns how many more entities the set has room for, which is negative if it has too many. */
+    int getRoom() {
+        return getRowLimit() - table.getRowCount(RowState.CURRENT) - table.getRowCount(RowState.STALE);
+    }
+
+    /** Returns the end of the ordinals beyond the limit that are in use, or at most the limit. */
+    int getUsedOrdinalCount() {
+        while (vacatedOrdinal > ordinalLimit && table.getState(vacatedOrdinal - 1) == RowState.EMPTY) {
+            vacatedOrdinal--;
+        }
+        return vacatedOrdinal;
+    }
+
+    /** Returns how many ordinals can be taken now, and still leave some for the batch's writes. */
+    int countAdmissibleRows() {
+        int oldCount = 0;
+        for (int step = Integer.highestOneBit(supersededOrdinals.getSize()); step > 0; step /= 2) {
+            oldCount += isOld(supersededOrdinals, oldCount + step - 1, MIN_RETENTION_BATCH_COUNT) ? step : 0;
+        }
+        int freeCount = Math.max(0, ordinalLimit - table.getOrdinalCount()) + emptyOrdinals.getSize() + oldCount;
+        return Math.max(0, freeCount - (ordinalLimit - getRowLimit()) / WRITE_RESERVE_DIVISOR);
+    }
+
+    /** Whether an entity that the feed or a listing names is added to the table. It is until one has had no room. */
+    boolean acceptsNewEntities() {
+        return acceptsNewEntities;
+    }
+
+    void resumeNewEntities() {
+        acceptsNewEntities = true;
+    }
+
+    /** Records that the table may lack an entity of the store. */
+    void recordOmission() {
+        acceptsNewEntities = false;
+        set.setPartial(true);
+    }
+
+    /** Takes note of a change that the feed has named, and returns whether the table needs it. */
+    boolean recordChange(long id) {
+        if (!absentIds.isEmpty()) {
+            absentIds.remove(id);
+        }
+        return acceptsNewEntities || table.findOrdinal(id) != NO_ORDINAL;
+    }
+
+    /** Removes an entity that the store lacks. */
+    void recordAbsence(long id) {
+        removeEntity(id);
+        if (set.isPartial() && absentIds.add(id) && absentIds.size() > MAX_ABSENT_ID_COUNT) {
+            absentIds.removeFirst();
+        }
+    }
+
+    boolean isKnownAbsent(long id) {
+        return absentIds.contains(id);
+    }
+
+    /**
+     * Withdraws the entity's row from the roots, and returns its ordinal. An unknown entity gets one without a row, or is omitted with
+     * the result {@link RowTable#NO_ORDINAL}.
+     */
     int markStale(long id) {
         int ordinal = table.findOrdinal(id);
         if (ordinal == NO_ORDINAL) {
-            ordinal = allocateOrdinal(true);
-            table.clearContent(ordinal, id, openBatch);
-        }
-        if (table.getState(ordinal) != RowState.STALE) {
+            ordinal = acceptsNewEntities && getRoom() > 0 ? addEntity(id) : NO_ORDINAL;
+            if (ordinal == NO_ORDINAL) {
+                recordOmission();
+            }
+        } else if (table.getState(ordinal) != RowState.STALE) {
             table.setState(ordinal, RowState.STALE, openBatch);
         }
         return ordinal;
     }
 
+    /** Gives an unknown entity a stale ordinal without a row, even beyond the row limit. Returns it, or {@link RowTable#NO_ORDINAL}. */
+    int addEntity(long id) {
+        int ordinal = allocateOrdinal(true);
+        if (ordinal != NO_ORDINAL) {
+            table.clearContent(ordinal, id, openBatch);
+            table.setState(ordinal, RowState.STALE, openBatch);
+        }
+        return ordinal;
+    }
+
+    /** Gives a current row an ordinal within the limit, if one is free. Leaves get it as a copy. */
+    void moveRow(int source) {
+        int size = table.getSize(source);
+        int ordinal = reserveBytes(size) ? allocateOrdinal(true) : NO_ORDINAL;
+        if (ordinal != NO_ORDINAL) {
+            long id = table.getId(source);
+            RowShape shape = Objects.requireNonNull(table.findShape(source));
+            removeEntity(id);
+            table.allocateContent(ordinal, id, table.getRevision(source), shape, size, source, openBatch);
+            System.arraycopy(
+                    table.getBytes(source),
+                    table.getOffset(source),
+                    table.getBytes(ordinal),
+                    table.getOffset(ordinal),
+                    size);
+            table.setExpiryNanos(ordinal, table.getExpiryNanos(source));
+            table.setState(ordinal, RowState.CURRENT, openBatch);
+        }
+    }
+
     /**
-     * Makes {@code row} the entity's current one. Returns false if that must wait until superseded rows may be dropped.
+     * Makes {@code row} the entity's current one. Returns false if that must wait for an ordinal or for memory.
      *
      * @param minExpiryNanos no group expires earlier
      * @param maxExpiryNanos the first group expires by then
@@ -76,14 +209,15 @@ final class TableEditor {
             }
             return true;
         }
-        if (!reserveBytes(row.getByteSize())) {
+        if ((previous == NO_ORDINAL && !(acceptsNewEntities && getRoom() > 0)) || !reserveBytes(row.getByteSize())) {
             return false;
         }
-        int ordinal = hasRow || previous == NO_ORDINAL ? allocateOrdinal(!hasRow) : previous;
+        boolean keepsOrdinal = !hasRow && previous != NO_ORDINAL && previous < ordinalLimit;
+        int ordinal = keepsOrdinal ? previous : allocateOrdinal(!hasRow);
         if (ordinal == NO_ORDINAL) {
             return false;
         }
-        if (hasRow) {
+        if (!keepsOrdinal) {
             removeEntity(id);
         }
         table.allocateContent(
@@ -105,11 +239,40 @@ final class TableEditor {
         if (ordinal != NO_ORDINAL) {
             boolean hasRow = table.findShape(ordinal) != null;
             table.setState(ordinal, hasRow ? RowState.SUPERSEDED : RowState.EMPTY, openBatch);
-            (hasRow ? supersededOrdinals : emptyOrdinals).addLast(ordinal);
+            enqueueOrdinal(ordinal);
         }
     }
 
-    /** Returns {@link RowTable#NO_ORDINAL} if an entity that already has one must wait. */
+    private void collectFreeOrdinals() {
+        emptyOrdinals.clear();
+        supersededOrdinals.clear();
+        retiredOrdinals.clear();
+        vacatedOrdinal = table.getOrdinalCount();
+        IntStream.range(0, table.getOrdinalCount())
+                .filter(ordinal -> table.getState(ordinal) == RowState.EMPTY)
+                .forEach(this::enqueueOrdinal);
+        IntStream.range(0, table.getOrdinalCount())
+                .filter(ordinal -> table.getState(ordinal) == RowState.SUPERSEDED)
+                .mapToLong(ordinal -> (long) table.getStateBatches().getBatch(ordinal) << Integer.SIZE | ordinal)
+                .sorted()
+                .forEach(batchAndOrdinal -> enqueueOrdinal((int) batchAndOrdinal));
+    }
+
+    private void enqueueOrdinal(int ordinal) {
+        if (table.getState(ordinal) == RowState.SUPERSEDED) {
+            (ordinal < ordinalLimit ? supersededOrdinals : retiredOrdinals).addLast(ordinal);
+        } else if (ordinal < ordinalLimit) {
+            emptyOrdinals.addLast(ordinal);
+        }
+    }
+
+    private void clearOrdinal(int ordinal) {
+        table.clearContent(ordinal, 0, openBatch);
+        table.setState(ordinal, RowState.EMPTY, openBatch);
+        enqueueOrdinal(ordinal);
+    }
+
+    /** Returns {@link RowTable#NO_ORDINAL} if the entity must wait. */
     private int allocateOrdinal(boolean isNewEntity) {
         boolean isSpareFull = supersededOrdinals.getSize()
                 >= table.getRowCount(RowState.CURRENT) / SPARE_DIVISOR + limits.minSpareOrdinalCount();
@@ -119,11 +282,11 @@ final class TableEditor {
         if (emptyOrdinals.getSize() > 0) {
             return emptyOrdinals.removeFirst();
         }
+        if (table.getOrdinalCount() >= ordinalLimit || table.getByteCount() > limits.maxBytes()) {
+            return hasSupersededRow(MIN_RETENTION_BATCH_COUNT) ? supersededOrdinals.removeFirst() : NO_ORDINAL;
+        }
         if (isSpareFull && !isNewEntity) {
             return NO_ORDINAL;
-        }
-        if (table.getByteCount() > limits.maxBytes() && supersededOrdinals.getSize() == 0) {
-            throw limits.createMemoryFailure(table);
         }
         table.growOrdinals(table.getOrdinalCount() + 1);
         return table.getOrdinalCount() - 1;
@@ -131,22 +294,20 @@ final class TableEditor {
 
     private boolean reserveBytes(int byteCount) {
         while (table.getByteCount() + byteCount > limits.maxBytes()) {
-            if (supersededOrdinals.getSize() == 0) {
-                throw limits.createMemoryFailure(table);
-            }
             if (!hasSupersededRow(MIN_RETENTION_BATCH_COUNT)) {
                 return false;
             }
-            int ordinal = supersededOrdinals.removeFirst();
-            table.clearContent(ordinal, 0, openBatch);
-            table.setState(ordinal, RowState.EMPTY, openBatch);
-            emptyOrdinals.addLast(ordinal);
+            clearOrdinal(supersededOrdinals.removeFirst());
         }
         return true;
     }
 
     private boolean hasSupersededRow(int minAgeBatchCount) {
-        return supersededOrdinals.getSize() > 0
-                && openBatch - table.getStateBatches().getBatch(supersededOrdinals.getFirst()) >= minAgeBatchCount;
+        return isOld(supersededOrdinals, 0, minAgeBatchCount);
+    }
+
+    private boolean isOld(OrdinalQueue ordinals, int index, int minAgeBatchCount) {
+        return index < ordinals.getSize()
+                && openBatch - table.getStateBatches().getBatch(ordinals.getOrdinal(index)) >= minAgeBatchCount;
     }
 }

@@ -25,7 +25,7 @@ public enum RowState {
     }
 
     /** Whether a lookup of the entity finds the ordinal. */
-    boolean isMapped() {
+    public boolean isMapped() {
         return this == CURRENT || this == STALE;
     }
 }

@@ -39,6 +39,8 @@ public final class RowTable {
     private int[] sourceOrdinals = {};
     private byte[] states = {};
     private int ordinalCount;
+    private int contentOrdinalCount;
+    private int contentCount;
     private long @Nullable [] provenNanos;
 
     public Lock getReadLock() {
@@ -86,6 +88,11 @@ public final class RowTable {
         return ordinalCount;
     }
 
+    /** Returns the ordinals that a leaf needs, up to the last that has a row. It decreases when the resident set shrinks. */
+    public int getContentOrdinalCount() {
+        return contentOrdinalCount;
+    }
+
     /** Does not count {@link RowState#EMPTY}. */
     public int getRowCount(RowState state) {
         return countByState[state.getCode()];
@@ -93,6 +100,27 @@ public final class RowTable {
 
     public long getByteCount() {
         return arena.getByteCount() + (long) ordinalCount * METADATA_BYTES_PER_ORDINAL;
+    }
+
+    public long getRowByteCount() {
+        return arena.getByteCount();
+    }
+
+    /** Returns how many ordinals fit {@code maxBytes}, if each takes an average row and {@code extraBytes}. The table has a row. */
+    public int estimateOrdinalCapacity(long maxBytes, int extraBytes) {
+        double rowBytes = (double) arena.getByteCount() / contentCount + extraBytes;
+        // The metadata of vacated ordinals stays.
+        return (int) Math.clamp(
+                (maxBytes - (long) ordinalCount * METADATA_BYTES_PER_ORDINAL) / rowBytes,
+                1,
+                Math.max(1, maxBytes / (rowBytes + METADATA_BYTES_PER_ORDINAL)));
+    }
+
+    /** Like {@link #findOrdinal} for each of {@code entityIds}, with overlapping cache misses. */
+    public int[] findOrdinals(long[] entityIds) {
+        int[] ordinals = new int[entityIds.length];
+        ordinalById.findOrdinals(entityIds, ordinals);
+        return ordinals;
     }
 
     /** Returns the entity's current or stale ordinal, or {@link #NO_ORDINAL}. */
@@ -163,7 +191,11 @@ public final class RowTable {
     public void clearContent(int ordinal, long id, int batch) {
         replaceEntity(ordinal, id, batch);
         arena.removeRow(ordinal);
+        contentCount -= shapes[ordinal] == null ? 0 : 1;
         shapes[ordinal] = null;
+        while (contentOrdinalCount > 0 && shapes[contentOrdinalCount - 1] == null) {
+            contentOrdinalCount--;
+        }
     }
 
     /** Gives the ordinal a row of {@code size} bytes, which the caller then writes. {@link #setState} must follow. */
@@ -172,6 +204,8 @@ public final class RowTable {
         replaceEntity(ordinal, id, batch);
         arena.allocateRow(ordinal, size);
         revisions[ordinal] = revision;
+        contentCount += shapes[ordinal] == null ? 1 : 0;
+        contentOrdinalCount = Math.max(contentOrdinalCount, ordinal + 1);
         shapes[ordinal] = shape;
         sourceOrdinals[ordinal] = sourceOrdinal;
     }

@@ -13,15 +13,25 @@ public record TableLimits(long maxBytes, int minSpareOrdinalCount) {
     /** Keeps 32 s of 2,000 updates per second, however small the table. */
     public static final int DEFAULT_MIN_SPARE_ORDINAL_COUNT = 1 << 16;
 
+    /** Keeps 3 s of 20,000 updates and as many admissions per second. */
+    private static final int MAX_RESERVED_ORDINAL_COUNT = 1 << 17;
+
+    private static final int RESERVED_DIVISOR = 11;
+
+    /** Returns the size of a resident set within {@code ordinalLimit} ordinals. The others are for superseded rows. */
+    public static int computeRowLimit(int ordinalLimit) {
+        return ordinalLimit - Math.min(MAX_RESERVED_ORDINAL_COUNT, Math.ceilDiv(ordinalLimit, RESERVED_DIVISOR));
+    }
+
+    /** For a standby, which must hold whatever the active publisher does. */
     public TrimfanException createMemoryFailure(RowTable table) {
         int rowCount = table.getRowCount(RowState.CURRENT);
         return new TrimfanException(
                 Code.RESOURCE_EXHAUSTED,
-                "the store's candidates do not fit: %d rows take %d MiB, the limit is %d MiB, and at least %d more rows"
-                        + " remain; give the publisher more memory",
+                "the active publisher's rows do not fit: %d rows take %d MiB, and the limit is %d MiB; give the"
+                        + " publisher more memory",
                 rowCount,
                 table.getByteCount() >> 20,
-                maxBytes >> 20,
-                Math.max(1, table.getRowCount(RowState.STALE)));
+                maxBytes >> 20);
     }
 }

@@ -61,6 +61,15 @@ public final class MemoryRegion {
         return segment.byteSize();
     }
 
+    /** Returns the whole huge pages from {@code offset} on to the operating system. Nothing may write them again. */
+    void releaseTail(long offset) {
+        long start = Math.ceilDiv(offset, HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE;
+        if (start < getSize()) {
+            nextUncommittedOffset.set(getSize());
+            NativeAllocator.advisePages(getAddress() + start, getSize() - start, NativeAllocator.MADV_DONTNEED);
+        }
+    }
+
     public void freeMemory() {
         nextUncommittedOffset.set(getSize());
         unmapOnce(mappingAddress, getSize());

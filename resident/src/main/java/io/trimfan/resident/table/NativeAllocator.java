@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 
 /** The memory functions of the C library. {@link Arena} can neither advise huge pages nor free one of many small areas. */
 final class NativeAllocator {
+    static final int MADV_DONTNEED = 4;
     static final int MADV_HUGEPAGE = 14;
     static final int MADV_POPULATE_WRITE = 23;
 

@@ -78,9 +78,22 @@ public final class RowTable implements AutoCloseable {
         return slots.getByteSize();
     }
 
+    /** Returns the memory that an ordinal takes, or else would take by the rows that the table has seen. A closed table answers too. */
+    public synchronized double estimateBytesPerOrdinal() {
+        return slots.getDirectory().getOrdinalCount() > 0 ? slots.computeBytesPerOrdinal() : strides.estimateRowBytes();
+    }
+
+    /** Drops the rows from a positive {@code ordinalCount} on, and frees their memory, apart from up to 3% of the rest. */
+    public synchronized void truncateOrdinals(int ordinalCount) {
+        checkOpen();
+        checkArgument(ordinalCount > 0, "ordinalCount=%s, expected at least 1", ordinalCount);
+        slots.truncateTo(ordinalCount);
+        reservedOrdinalCount = Math.min(reservedOrdinalCount, ordinalCount);
+    }
+
     /**
      * Makes the ordinals below {@code ordinalCount} writable. The size of a slot follows the rows, so a table without any
-     * allocates its memory in the first {@link #writeRows}, and here only checks that the smallest slots would fit.
+     * allocates its memory in the first {@link #writeRows}. If that fails, it has seen enough for {@link #estimateBytesPerOrdinal}.
      *
      * @throws TrimfanException {@code RESOURCE_EXHAUSTED}, which leaves the table unchanged
      */
@@ -91,8 +104,6 @@ public final class RowTable implements AutoCloseable {
         }
         if (slots.getDirectory().getOrdinalCount() > 0) {
             slots.growTo(ordinalCount, strides.selectStride());
-        } else {
-            memory.checkAvailableBytes((long) ordinalCount * strides.getMinStride());
         }
         reservedOrdinalCount = Math.max(reservedOrdinalCount, ordinalCount);
     }

@@ -44,6 +44,16 @@ final class SlotDirectory {
         return new SlotDirectory(newOrdinalCount, newAddresses, newStrides, newStrides[getChunk(newOrdinalCount / 2)]);
     }
 
+    /** Returns a directory of the first {@code newOrdinalCount} slots, which must be whole chunks. */
+    SlotDirectory truncateSlots(int newOrdinalCount) {
+        int chunkCount = getChunk(newOrdinalCount);
+        return new SlotDirectory(
+                newOrdinalCount,
+                Arrays.copyOf(baseAddresses, chunkCount),
+                Arrays.copyOf(strides, chunkCount),
+                strides[getChunk(newOrdinalCount / 2)]);
+    }
+
     int getOrdinalCount() {
         return ordinalCount;
     }

@@ -17,9 +17,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * of frames. Only {@link #getDirectory} and {@link #getByteSize} are thread-safe.
  */
 final class SlotStore {
+    /** A table grows by at most this share of the limit beyond what it needs. */
+    private static final int SPARE_MEMORY_DIVISOR = 128;
+
+    /** The slots of one growth. */
+    private record Extent(MemoryRegion region, int firstOrdinal, int stride) {}
+
     private final RowLayout layout;
     private final TableMemory memory;
-    private final List<MemoryRegion> regions = new ArrayList<>();
+    private final List<Extent> extents = new ArrayList<>();
     private final AtomicLong byteSize = new AtomicLong();
     private volatile SlotDirectory directory = SlotDirectory.EMPTY;
     private int overflowCount;
@@ -44,18 +50,51 @@ final class SlotStore {
             return;
         }
         // Doubling a small table bounds the number of regions that are too small for a huge page.
-        long minGrowth = Math.min(oldCount, Math.ceilDiv(MemoryRegion.HUGE_PAGE_SIZE, stride));
+        long minGrowthBytes = Math.min(MemoryRegion.HUGE_PAGE_SIZE, memory.getLimitBytes() / SPARE_MEMORY_DIVISOR);
+        long minGrowth = Math.min(oldCount, Math.ceilDiv(minGrowthBytes, stride));
         int newCount = SlotDirectory.roundToChunks(
                 Math.clamp(oldCount + minGrowth, minOrdinalCount, SlotDirectory.MAX_ORDINAL_COUNT));
         long size = (long) (newCount - oldCount) * stride + RowPrefetcher.MAX_SIZE;
         acquireBytes(size);
         try {
-            regions.add(new MemoryRegion(size));
+            extents.add(new Extent(new MemoryRegion(size), oldCount, stride));
         } catch (TrimfanException e) {
             releaseBytes(size);
             throw e;
         }
-        directory = directory.addSlots(newCount, regions.getLast().getAddress(), stride);
+        directory = directory.addSlots(newCount, extents.getLast().region.getAddress(), stride);
+    }
+
+    /** Frees the slots beyond a positive {@code minOrdinalCount}, in whole chunks, once no frame uses them. */
+    void truncateTo(int minOrdinalCount) {
+        SlotDirectory previous = directory;
+        int newCount = SlotDirectory.roundToChunks(minOrdinalCount);
+        int endOrdinal = previous.getOrdinalCount();
+        if (newCount >= endOrdinal) {
+            return;
+        }
+        directory = previous.truncateSlots(newCount);
+        memory.awaitFrames();
+        for (int ordinal = newCount; ordinal < endOrdinal && overflowCount > 0; ordinal++) {
+            freeOverflow(previous.getSlot(ordinal) + layout.getHeaderOffset());
+        }
+        while (endOrdinal > newCount) {
+            Extent extent = extents.getLast();
+            int firstFreed = Math.max(newCount, extent.firstOrdinal);
+            releaseBytes((long) (endOrdinal - firstFreed) * extent.stride);
+            if (firstFreed == extent.firstOrdinal) {
+                extents.removeLast().region.freeMemory();
+                releaseBytes(RowPrefetcher.MAX_SIZE);
+            } else {
+                extent.region.releaseTail((long) (newCount - extent.firstOrdinal) * extent.stride);
+            }
+            endOrdinal = firstFreed;
+        }
+    }
+
+    /** Returns the memory of an average slot with its overflow area. The table has slots. */
+    double computeBytesPerOrdinal() {
+        return (double) (getByteSize() - (long) extents.size() * RowPrefetcher.MAX_SIZE) / directory.getOrdinalCount();
     }
 
     long getHeader(int ordinal) {
@@ -131,8 +170,8 @@ final class SlotStore {
         for (int ordinal = 0; overflowCount > 0; ordinal++) {
             freeOverflow(previous.getSlot(ordinal) + layout.getHeaderOffset());
         }
-        regions.forEach(MemoryRegion::freeMemory);
-        regions.clear();
+        extents.forEach(extent -> extent.region.freeMemory());
+        extents.clear();
         releaseBytes(getByteSize());
     }
 

@@ -19,6 +19,9 @@ final class StrideSelector {
     /** By the first stride that fits a row, the total cost if those rows overflow. The last element is for larger rows. */
     private final long[] overflowCosts = new long[CANDIDATE_COUNT + 1];
 
+    /** The number of rows in each element of {@link #overflowCosts}. */
+    private final long[] rowCounts = new long[CANDIDATE_COUNT + 1];
+
     private long rowCount;
 
     StrideSelector(RowLayout layout) {
@@ -29,15 +32,22 @@ final class StrideSelector {
         }
     }
 
-    int getMinStride() {
-        return strides[0];
-    }
-
     void addRow(int size) {
         int index = Math.ceilDiv(size, Prefetch.CACHE_LINE_SIZE) - strides[0] / Prefetch.CACHE_LINE_SIZE;
-        overflowCosts[size <= strides[0] ? 0 : Math.min(index, CANDIDATE_COUNT)] +=
-                size - layout.getTailOffset() + OVERFLOW_PENALTY;
+        int bucket = size <= strides[0] ? 0 : Math.min(index, CANDIDATE_COUNT);
+        overflowCosts[bucket] += size - layout.getTailOffset() + OVERFLOW_PENALTY;
+        rowCounts[bucket]++;
         rowCount++;
+    }
+
+    /** Returns the memory that an average row would take at the selected stride, with its overflow area. */
+    double estimateRowBytes() {
+        int stride = selectStride();
+        long overflowBytes = 0;
+        for (int index = CANDIDATE_COUNT; index > 0 && strides[index - 1] >= stride; index--) {
+            overflowBytes += overflowCosts[index] + rowCounts[index] * (RowLayout.PADDING_SIZE - OVERFLOW_PENALTY);
+        }
+        return stride + (double) overflowBytes / Math.max(1, rowCount);
     }
 
     int selectStride() {

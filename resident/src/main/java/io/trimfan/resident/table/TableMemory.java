@@ -39,11 +39,6 @@ public final class TableMemory {
         checkLimit(size, usedBytes.getAndUpdate(used -> size <= limitBytes - used ? used + size : used));
     }
 
-    /** Fails like {@link #acquireBytes}, but acquires nothing. */
-    void checkAvailableBytes(long size) {
-        checkLimit(size, getUsedBytes());
-    }
-
     void releaseBytes(long size) {
         usedBytes.addAndGet(-size);
     }

@@ -36,6 +36,8 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowTableTest {
     private static final Feature FIXED = Feature.of("fixed", Scope.CANDIDATE, ValueType.INT8);
@@ -173,13 +175,52 @@ class RowTableTest {
 
         assertThatThrownBy(() -> table.reserveOrdinals(LIMIT_BYTES))
                 .hasMessageContaining("use %d of their limit of %d", usedBytes, LIMIT_BYTES);
-        assertFails(Code.RESOURCE_EXHAUSTED, () -> createTable(FEATURES, LIMIT_BYTES));
+        assertFails(Code.RESOURCE_EXHAUSTED, () -> writeRows(createTable(FEATURES, LIMIT_BYTES), row));
         memory.acquireBytes(LIMIT_BYTES - usedBytes - 100);
         assertFails(Code.RESOURCE_EXHAUSTED, () -> writeRows(table, createRow(0, 2, 2, 5000)));
         memory.releaseBytes(LIMIT_BYTES - usedBytes - 100);
 
         assertThat(memory.getUsedBytes()).isEqualTo(usedBytes);
         assertFrameMatches(decoder, FEATURES, tables, List.of(row));
+    }
+
+    @Test
+    void tableThatDoesNotFitEstimatesItsSize() {
+        SampleRow[] rows = IntStream.range(0, 64)
+                .mapToObj(ordinal -> createRow(ordinal, ordinal, 1, ordinal % 16 == 0 ? 200 : 2))
+                .toArray(SampleRow[]::new);
+        RowTable oversized = createTable(FEATURES, LIMIT_BYTES);
+        assertFails(Code.RESOURCE_EXHAUSTED, () -> writeRows(oversized, rows));
+        oversized.close();
+        RowTable exact = createTable(FEATURES, rows.length);
+        writeRows(exact, rows);
+        double actualBytes = exact.estimateBytesPerOrdinal();
+        exact.close();
+
+        assertThat(oversized.estimateBytesPerOrdinal()).isEqualTo(actualBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 30_000, 70_000})
+    void truncationFreesLaterRowsAndAllowsGrowth(int ordinalCount) {
+        SampleRow keptRow = createRow(ordinalCount - 1, 1, 1, 300);
+        SampleRow droppedRow = createRow(99_999, 2, 1, 300);
+        table.reserveOrdinals(50_000);
+        writeRows(table, createRow(0, 3, 1, 2));
+        table.reserveOrdinals(100_000);
+        writeRows(table, keptRow, droppedRow);
+        double ordinalBytes = table.estimateBytesPerOrdinal();
+
+        table.truncateOrdinals(ordinalCount);
+
+        assertThat((double) memory.getUsedBytes()).isLessThan(1.04 * ordinalCount * ordinalBytes + 20_000);
+        assertFrameMatches(decoder, FEATURES, tables, List.of(keptRow));
+        assertFails(Code.INVALID_ARGUMENT, () -> writeRows(table, droppedRow));
+        table.reserveOrdinals(100_000);
+        writeRows(table, droppedRow);
+        assertFrameMatches(decoder, FEATURES, tables, List.of(keptRow, droppedRow));
+        table.close();
+        assertThat(memory.getUsedBytes()).isZero();
     }
 
     @Test

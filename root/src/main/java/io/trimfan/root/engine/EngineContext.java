@@ -2,6 +2,7 @@ package io.trimfan.root.engine;
 
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.root.admission.AdmissionController;
+import io.trimfan.root.fetch.RequestSampler;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.replica.ClusterView;
@@ -13,5 +14,6 @@ record EngineContext(
         RowCache rowCache,
         ResidentIndex index,
         PausedLeafShare pausedLeafShare,
+        RequestSampler sampler,
         AdmissionController admission,
         RootMetrics metrics) {}

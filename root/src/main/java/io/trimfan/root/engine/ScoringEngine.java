@@ -18,6 +18,7 @@ import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.OmissionResolver;
+import io.trimfan.root.fetch.RequestSampler;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.metrics.RootMetrics;
@@ -75,6 +76,7 @@ public final class ScoringEngine implements ScoringService {
                         meterRegistry),
                 new ResidentIndex(RootMemory.computeMaxOrdinalCount(settings.cacheBytes()), clock.getAsLong()),
                 new PausedLeafShare(clock.getAsLong()),
+                new RequestSampler(),
                 new AdmissionController(clock, RootMemory.createRowBudget(settings.cacheBytes())),
                 new RootMetrics(meterRegistry));
         meterRegistry.gauge("trimfan.root.concurrency.limit", context.admission(), AdmissionController::getLimit);
@@ -133,6 +135,10 @@ public final class ScoringEngine implements ScoringService {
 
     public IndexBatches getIndexBatches() {
         return context.view().getIndexBatches();
+    }
+
+    public RequestSampler getSampler() {
+        return context.sampler();
     }
 
     public void updateClusterState(ClusterState state) {

@@ -109,6 +109,7 @@ final class ScoringRequest implements FanOut.Listener {
                 targets,
                 context.view().getCanaries().assignRequest(query.userId(), requestId),
                 context.view().getTopology());
+        context.sampler().recordRequest(query.candidateIds());
         fetchNanos = getNanoTime();
         includesPaused = context.pausedLeafShare().trySelectRequest(requestId, fetchNanos);
         if (permit.needsSample()) {

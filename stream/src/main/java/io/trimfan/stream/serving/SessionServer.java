@@ -1,5 +1,8 @@
 package io.trimfan.stream.serving;
 
+import io.trimfan.transport.ProtocolException;
+import io.trimfan.stream.wire.ReportListener;
+import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.node.Credentials;
 import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.LoadReport;
@@ -16,6 +19,7 @@ public abstract class SessionServer {
     private final Handshake handshake;
     private final List<SubscriberSession> sessions = new CopyOnWriteArrayList<>();
     private volatile PublisherStatus status;
+    private volatile ResidentSetStatus residentSet = ResidentSetStatus.UNLIMITED;
     private volatile String clusterId = "";
 
     protected SessionServer(Credentials credentials, PublisherStatus status) {
@@ -27,6 +31,19 @@ public abstract class SessionServer {
 
     /** Returns the address from which the sender of {@code report} should load its table. */
     protected abstract String selectSource(LoadReport report, long nowNanos);
+
+    protected ReportListener getReportListener() {
+        throw new ProtocolException("only a publisher accepts reports about the resident set");
+    }
+
+    /** The next {@link #publishChange} sends it. */
+    public final void setResidentSet(ResidentSetStatus newResidentSet) {
+        residentSet = newResidentSet;
+    }
+
+    final ResidentSetStatus getResidentSet() {
+        return residentSet;
+    }
 
     public final LinkListener createListener() {
         return new SubscriberSession(this);

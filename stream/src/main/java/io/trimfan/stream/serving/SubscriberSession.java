@@ -1,11 +1,14 @@
 package io.trimfan.stream.serving;
 
+import io.trimfan.stream.wire.LeafCapacity;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.RequestSample;
+import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.stream.wire.WireWriter;
@@ -33,6 +36,7 @@ final class SubscriberSession implements LinkListener {
     private Scheduler.@Nullable ScheduledTask silenceCheck;
     private @Nullable String nodeId;
     private @Nullable PublisherStatus sentStatus;
+    private ResidentSetStatus sentResidentSet = ResidentSetStatus.UNLIMITED;
     private @Nullable SubscriptionSender sender;
     private boolean hasReceivedFrame;
     private boolean closed;
@@ -74,6 +78,10 @@ final class SubscriberSession implements LinkListener {
             frame.writeSigned(reader.readSigned())
                     .writeSigned(getLink().getScheduler().getNanoTime())
                     .sendFrame(getLink(), FrameKind.PONG);
+        } else if (kind == FrameKind.CAPACITY) {
+            server.getReportListener().onCapacity(nodeId, reader.readJson(LeafCapacity.class));
+        } else if (kind == FrameKind.REQUEST_SAMPLE) {
+            server.getReportListener().onSample(nodeId, RequestSample.readFrom(reader));
         } else if (kind == FrameKind.SUBSCRIBE && sender == null) {
             sender = server.createSender(getLink(), SubscriptionRequest.readFrom(reader));
             sender.handleBatch();
@@ -130,6 +138,11 @@ final class SubscriberSession implements LinkListener {
     }
 
     private void sendStatus() {
+        ResidentSetStatus residentSet = server.getResidentSet();
+        if (!residentSet.equals(sentResidentSet)) {
+            sentResidentSet = residentSet;
+            frame.writeJson(residentSet).sendFrame(getLink(), FrameKind.RESIDENT_SET);
+        }
         PublisherStatus status = server.getStatus();
         if (!status.equals(sentStatus)) {
             sentStatus = status;

@@ -3,6 +3,7 @@ package io.trimfan.stream.subscriber;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.stream.wire.WireWriter;
 import io.trimfan.transport.Link;
@@ -39,6 +40,7 @@ final class PublisherConnection implements LinkListener {
     private final ClockOffset clockOffset = new ClockOffset();
     private @Nullable Link link;
     private Handshake.@Nullable Welcome welcome;
+    private ResidentSetStatus residentSet = ResidentSetStatus.UNLIMITED;
     private boolean closed;
     private int tickCount;
     private int silentTickCount;
@@ -61,6 +63,14 @@ final class PublisherConnection implements LinkListener {
             throw new ProtocolException("the publisher sent a time before it answered a ping");
         }
         return clockOffset.getOffsetNanos(link.getScheduler().getNanoTime());
+    }
+
+    ResidentSetStatus getResidentSet() {
+        return residentSet;
+    }
+
+    boolean isWritable() {
+        return link != null && link.isWritable();
     }
 
     void handleTick() {
@@ -111,6 +121,8 @@ final class PublisherConnection implements LinkListener {
             readWelcome(kind);
         } else if (kind == FrameKind.STATUS) {
             listener.onStatus(reader.readJson(PublisherStatus.class));
+        } else if (kind == FrameKind.RESIDENT_SET) {
+            residentSet = reader.readJson(ResidentSetStatus.class);
         } else if (kind == FrameKind.PONG) {
             clockOffset.addSample(
                     reader.readSigned(),

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.trimfan.node.Credentials;
+import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.ResidentSetStatus;
+import io.trimfan.stream.wire.WireWriter;
 import io.trimfan.transport.Connector;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +71,27 @@ public final class PublisherDirectory {
                 .map(entry -> entry.status)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns what the active publisher of the highest epoch says, or null if none is reachable. */
+    public @Nullable ResidentSetStatus findResidentSet() {
+        return entryByAddress.values().stream()
+                .filter(entry -> entry.status != null && entry.status.active())
+                .max(Comparator.comparing(
+                        entry -> Objects.requireNonNull(entry.status).history().selectLatest()))
+                .map(entry -> Objects.requireNonNull(entry.connection).getResidentSet())
+                .orElse(null);
+    }
+
+    /** Sends a frame to each reachable publisher whose connection has no backlog. */
+    public void broadcastFrame(FrameKind kind, Consumer<WireWriter> encoder) {
+        WireWriter frame = new WireWriter();
+        for (Entry entry : entryByAddress.values()) {
+            if (entry.status != null && entry.connection != null && entry.connection.isWritable()) {
+                encoder.accept(frame);
+                entry.connection.sendFrame(kind, frame);
+            }
+        }
     }
 
     /** Whether some address has neither answered nor failed yet. */

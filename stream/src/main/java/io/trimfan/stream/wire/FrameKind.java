@@ -21,6 +21,12 @@ public enum FrameKind {
     SUBSCRIBE(7),
     /** Replaces {@link SubscriptionRequest#byteLimit}. */
     BYTE_LIMIT(8),
+    /** {@link ResidentSetStatus}, after each change. */
+    RESIDENT_SET(40),
+    /** {@link LeafCapacity}. */
+    CAPACITY(41),
+    /** {@link RequestSample}. */
+    REQUEST_SAMPLE(42),
     /** The number of bytes of the subscription's frames that have been consumed since the last acknowledgement. */
     ACKNOWLEDGEMENT(9),
     /** {@link Progress}. */

@@ -105,6 +105,31 @@ class ResidentByteBoundTest {
                 .noneMatch(leaf -> leaf.models().getState().tables().errors().isEmpty());
     }
 
+    /** The popular candidates change before their admissions can pay off. */
+    @ParameterizedTest
+    @CsvSource({"16, 100", "128, 100", "128, 2000"})
+    void boundHoldsWhileTheResidentSetChanges(int rowSize, int popularCount) {
+        LongStream.range(10_000, 14_000).forEach(candidates.candidateIds::add);
+        cluster.tableBytes = 2_000L * (rowSize + 64);
+        deployVectorModel(rowSize);
+
+        assertByteBound(10, () -> {
+            long firstIndex = cluster.events.getNanoTime() / 2_000_000_000L * popularCount;
+            return cluster.random
+                    .longs(CANDIDATES_PER_REQUEST, firstIndex, firstIndex + popularCount)
+                    .map(index -> 10_000 + index % 4_000)
+                    .toArray();
+        });
+
+        assertThat(cluster.publishers.values().stream()
+                        .mapToDouble(publisher -> publisher
+                                .meters()
+                                .counter("trimfan.publisher.admissions")
+                                .count())
+                        .sum())
+                .isGreaterThan(50);
+    }
+
     /** The stream has the features of both versions, and most requests need only a hundredth of them. */
     @Test
     void boundHoldsWhenAnotherVersionReadsFarMore() {

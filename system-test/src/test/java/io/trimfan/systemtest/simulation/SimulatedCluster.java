@@ -40,6 +40,7 @@ import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.stream.IndexListener;
+import io.trimfan.stream.ResidentSetChannel;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.StreamClient;
@@ -164,6 +165,7 @@ final class SimulatedCluster implements AutoCloseable {
                 createStream(process, hasRelays ? createRelay(process, meters) : null),
                 memory,
                 budget,
+                partition,
                 meters);
         ModelManager models = new ModelManager(
                 new LeafIdentity(SimulatedRegistry.CLUSTER_ID, partition, leafId),
@@ -235,6 +237,11 @@ final class SimulatedCluster implements AutoCloseable {
             @Override
             public void setPublishers(String clusterId, List<String> addresses) {
                 client.setPublishers(clusterId, addresses);
+            }
+
+            @Override
+            public ResidentSetChannel openResidentSetChannel() {
+                return client.openResidentSetChannel();
             }
 
             @Override
@@ -389,6 +396,7 @@ final class SimulatedCluster implements AutoCloseable {
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         RowStream stream = createStream(process, null);
         var _ = stream.subscribeIndex(new IndexUpdater(engine.getIndex(), engine.getIndexBatches(), process));
+        engine.getSampler().sendSamples(stream.openResidentSetChannel(), process);
         registry.watchState(process, state -> {
             stream.setPublishers(state.clusterId(), state.publishers());
             engine.updateClusterState(state);
