@@ -78,4 +78,4 @@ The setup and the main figures are in [the manual](../docs/publisher.md#performa
 
 ## Left for later
 
-A standby is a subscriber that serves its copy, so a relaying leaf would be the same with trimmed rows: it needs only each ordinal's batch. A resident set smaller than the store would filter the IDs that `ShardFollower` fetches.
+A standby is a subscriber that serves its copy, so a relaying leaf would be the same with trimmed rows: it needs only each ordinal's batch.

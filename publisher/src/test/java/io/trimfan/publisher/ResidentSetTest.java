@@ -86,7 +86,7 @@ final class ResidentSetTest {
 
         requests.shufflePopularity();
 
-        assertThat(countAdmissions(2_000)).isBetween(10.0, 8 * requests.idsPerTick / 10 / 12.0);
+        assertThat(countAdmissions(2_000)).isBetween(10.0, 8 * requests.idsPerTick / (10 * 12.0));
     }
 
     @Test

@@ -57,6 +57,12 @@ public final class BenchRunner {
                 .rootCount(workload.rootCount())
                 .cacheMegabytes(workload.rootCacheMegabytes())
                 .detached(options.keepRunning());
+        if (workload.leafTableMegabytes() != null) {
+            spec.addArguments(
+                    NodeRole.LEAF,
+                    "--row-cache-megabytes",
+                    workload.leafTableMegabytes().toString());
+        }
         if (!options.trimming()) {
             spec.addArguments(NodeRole.ROOT, "--trimming", "off");
         }

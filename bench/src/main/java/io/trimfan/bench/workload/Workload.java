@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One workload file, as docs/benchmarks.md describes it. All data, models and requests derive from {@code seed}.
  *
+ * @param leafTableMegabytes the limit of each leaf's tables, or null for the default
  * @param events sorted by time; events with equal times keep the file's order
  */
 public record Workload(
@@ -40,6 +42,7 @@ public record Workload(
         int replicaCount,
         int rootCount,
         @JsonProperty(required = true) int rootCacheMegabytes,
+        @Nullable Integer leafTableMegabytes,
         @JsonSetter(nulls = Nulls.FAIL) Traffic traffic,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
@@ -57,6 +60,9 @@ public record Workload(
         checkAtLeast("replica_count", replicaCount, 1);
         checkAtLeast("root_count", rootCount, 1);
         checkAtLeast("root_cache_megabytes", rootCacheMegabytes, 0);
+        if (leafTableMegabytes != null) {
+            checkAtLeast("leaf_table_megabytes", leafTableMegabytes, 1);
+        }
         for (Event event : events) {
             checkAtLeast("at_s", event.atSeconds(), 0);
             if (event instanceof Event.Canary canary && canary.newFeatures() && traffic.newCandidates() != null) {
@@ -120,6 +126,7 @@ public record Workload(
                 replicaCount,
                 rootCount,
                 rootCacheMegabytes,
+                leafTableMegabytes,
                 newTraffic,
                 newEvents);
     }
