@@ -203,11 +203,10 @@ public final class ResidentSet implements ReportListener {
             for (long id : ids) {
                 popularity.addSample(id);
             }
-            int[] ordinals = table.findOrdinals(ids);
             int hitCount = 0;
-            for (int index = 0; index < ids.length; index++) {
-                if (ordinals[index] == RowTable.NO_ORDINAL) {
-                    missed.add(ids[index]);
+            for (long id : ids) {
+                if (table.findOrdinal(id) == RowTable.NO_ORDINAL) {
+                    missed.add(id);
                 } else {
                     hitCount++;
                 }

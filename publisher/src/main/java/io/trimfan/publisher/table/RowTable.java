@@ -116,13 +116,6 @@ public final class RowTable {
                 Math.max(1, maxBytes / (rowBytes + METADATA_BYTES_PER_ORDINAL)));
     }
 
-    /** Like {@link #findOrdinal} for each of {@code entityIds}, with overlapping cache misses. */
-    public int[] findOrdinals(long[] entityIds) {
-        int[] ordinals = new int[entityIds.length];
-        ordinalById.findOrdinals(entityIds, ordinals);
-        return ordinals;
-    }
-
     /** Returns the entity's current or stale ordinal, or {@link #NO_ORDINAL}. */
     public int findOrdinal(long id) {
         return ordinalById.findOrdinal(id);
