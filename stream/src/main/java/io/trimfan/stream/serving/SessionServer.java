@@ -1,15 +1,15 @@
 package io.trimfan.stream.serving;
 
-import io.trimfan.transport.ProtocolException;
-import io.trimfan.stream.wire.ReportListener;
-import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.node.Credentials;
 import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.ReportListener;
+import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
+import io.trimfan.transport.ProtocolException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;

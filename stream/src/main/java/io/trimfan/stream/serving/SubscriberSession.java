@@ -1,10 +1,10 @@
 package io.trimfan.stream.serving;
 
-import io.trimfan.stream.wire.LeafCapacity;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
+import io.trimfan.stream.wire.LeafCapacity;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.RequestSample;
