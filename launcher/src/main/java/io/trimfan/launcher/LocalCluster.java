@@ -303,11 +303,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void pauseNode(String id) {
-        getProcess(id).sendSignal("STOP");
+        getProcess(id).sendSignal(Signal.STOP);
     }
 
     public void resumeNode(String id) {
-        getProcess(id).sendSignal("CONT");
+        getProcess(id).sendSignal(Signal.CONT);
     }
 
     /** Drains and stops every node, clients before their servers. The data stays. */

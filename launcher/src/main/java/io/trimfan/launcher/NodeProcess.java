@@ -93,7 +93,7 @@ final class NodeProcess {
     void stop() {
         Optional<ProcessIdentity> identity = readIdentity();
         identity.flatMap(ProcessIdentity::findProcess).ifPresent(ProcessHandle::destroy);
-        sendSignal("CONT");
+        sendSignal(Signal.CONT);
         if (!waitUntilExited(identity)) {
             kill();
         }
@@ -117,10 +117,8 @@ final class NodeProcess {
     }
 
     /** Sends a signal that {@link ProcessHandle} cannot send. Does nothing if the process has exited. */
-    void sendSignal(String signalName) {
-        findProcess()
-                .ifPresent(process -> Processes.runCommand(
-                        new ProcessBuilder("sh", "-c", "kill -s %s %d || true".formatted(signalName, process.pid()))));
+    void sendSignal(Signal signal) {
+        findProcess().ifPresent(process -> signal.sendTo(process.pid()));
     }
 
     Optional<Long> findPid() {

@@ -1,6 +1,7 @@
 package io.trimfan.bench.driver;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -8,8 +9,13 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.client.ClientCounts;
+import io.trimfan.core.NativeFunctions;
 import io.trimfan.launcher.ClusterFile;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -19,6 +25,8 @@ import java.nio.file.Path;
 public final class DriverProcess implements AutoCloseable {
     private static final int CORES_PER_EVENT_LOOP = 4;
     private static final int MAX_EVENT_LOOPS = 8;
+    private static final int PRIO_PROCESS = 0;
+    private static final int NICENESS = -15;
 
     /** {@code seconds} of traffic followed the warm-up. */
     public record TrafficSummary(double seconds, ClientCounts counts) {}
@@ -45,6 +53,8 @@ public final class DriverProcess implements AutoCloseable {
         EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("driver", true), EpollIoHandler.newFactory());
         DriverWarmUp.warmUp(ChildProcess.readCommand(Workload.class), eventLoops);
+        // After the warm-up, which would otherwise starve a cluster that is starting on this machine.
+        raisePriority();
         ChildProcess.sendReply("idle");
         while (true) {
             Job job = ChildProcess.readCommand(Job.class);
@@ -64,6 +74,25 @@ public final class DriverProcess implements AutoCloseable {
                 summary = new TrafficSummary(seconds, driver.getClientCounts());
             }
             ChildProcess.sendReply(summary);
+        }
+    }
+
+    /**
+     * Beside an overloaded cluster's hundreds of threads, the driver would get too little CPU time to keep its schedule.
+     * On Linux, niceness belongs to a thread, and new threads inherit it. Without CAP_SYS_NICE this has no effect.
+     */
+    private static void raisePriority() throws IOException {
+        MethodHandle setPriority =
+                NativeFunctions.linkFunction("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                try {
+                    setPriority.invokeExact(
+                            PRIO_PROCESS, Integer.parseInt(thread.getFileName().toString()), NICENESS);
+                } catch (Throwable e) {
+                    throw new LinkageError("cannot call setpriority", e);
+                }
+            }
         }
     }
 

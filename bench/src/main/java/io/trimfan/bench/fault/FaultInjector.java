@@ -1,8 +1,14 @@
 package io.trimfan.bench.fault;
 
+import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.trimfan.bench.fault.FaultPlan.PlannedFault;
+import io.trimfan.bench.generator.Seeds;
+import io.trimfan.bench.history.StealPeriod;
+import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.monitor.CounterScraper;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
@@ -15,8 +21,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,7 +46,10 @@ public final class FaultInjector implements AutoCloseable {
     // Guarded by this. Faults may overlap, so a node recovers only when the last one that holds it down has ended.
     private final List<PlannedFault> pendingFaults;
     private final Multiset<String> killedNodes = HashMultiset.create();
-    private final Multiset<String> pausedNodes = HashMultiset.create();
+    private final Multiset<String> pausedByFault = HashMultiset.create();
+    // By faults or steal events. Not guarded by this, which a restart may hold for seconds.
+    private final Map<String, Integer> pauseCountByNode = new ConcurrentHashMap<>();
+    private final long seed;
 
     @FunctionalInterface
     private interface Recovery {
@@ -47,6 +58,7 @@ public final class FaultInjector implements AutoCloseable {
 
     private FaultInjector(Workload workload, FaultPlan plan, LocalCluster cluster) {
         this.cluster = cluster;
+        this.seed = workload.seed();
         this.disks = new NodeDisks(cluster);
         this.log = new FaultLog(cluster.getSpec(), workload.traffic().deadlineMillis(), InstantSource.system());
         this.pendingFaults = new ArrayList<>(plan.faults());
@@ -133,10 +145,27 @@ public final class FaultInjector implements AutoCloseable {
         }
     }
 
+    /** Carries out {@code event}, and returns when it or the traffic has ended. Each trial draws other nodes. */
+    public List<StealPeriod> runSteal(Event.Steal event, int trialIndex, TrialClock clock) {
+        List<List<String>> nodeIds = event.roles().stream()
+                .distinct()
+                .map(role -> cluster.getSpec().listNodeIds(FaultPlan.toNodeRole(role)))
+                .toList();
+        if (nodeIds.stream().allMatch(List::isEmpty)) {
+            throw invalidArgument("the benchmark starts no process of roles=%s", event.roles());
+        }
+        return new StealRunner(
+                        event,
+                        nodeIds,
+                        Seeds.createRandom(seed, "steal " + event.atSeconds(), trialIndex),
+                        this::setPaused)
+                .runPeriods(clock);
+    }
+
     private Optional<String> findActivePublisher() {
         return cluster.getNodes(NodeRole.PUBLISHER).stream()
                 .map(Node::id)
-                .filter(id -> !pausedNodes.contains(id))
+                .filter(id -> !pausedByFault.contains(id))
                 .filter(id -> CounterScraper.scrapeValue(
                                 cluster.getHttpClient(), cluster.getHttpUri(id, "/metrics"), ACTIVE_PUBLISHER_GAUGE)
                         > 0)
@@ -151,8 +180,8 @@ public final class FaultInjector implements AutoCloseable {
                 yield () -> restartNode(target, kill.disk());
             }
             case Event.Pause _ -> {
-                pausedNodes.add(target);
-                cluster.pauseNode(target);
+                pausedByFault.add(target);
+                setPaused(target, true);
                 yield () -> resumeNode(target);
             }
             case Event.Isolate _ -> delays.addDelay(fault::affectsLink, Forwarder.BLOCKED)::run;
@@ -172,10 +201,20 @@ public final class FaultInjector implements AutoCloseable {
     }
 
     private synchronized void resumeNode(String id) {
-        pausedNodes.remove(id);
-        if (!pausedNodes.contains(id)) {
-            cluster.resumeNode(id);
-        }
+        pausedByFault.remove(id);
+        setPaused(id, false);
+    }
+
+    private void setPaused(String id, boolean isPaused) {
+        pauseCountByNode.compute(id, (_, previous) -> {
+            int count = requireNonNullElse(previous, 0) + (isPaused ? 1 : -1);
+            if (isPaused) {
+                cluster.pauseNode(id);
+            } else if (count == 0) {
+                cluster.resumeNode(id);
+            }
+            return count;
+        });
     }
 
     private void restartNode(String id, Event.Disk disk) throws InterruptedException {

@@ -131,7 +131,7 @@ record FaultPlan(List<PlannedFault> faults) {
         };
     }
 
-    private static NodeRole toNodeRole(Event.Role role) {
+    static NodeRole toNodeRole(Event.Role role) {
         return NodeRole.valueOf(role.name());
     }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.bench.report;
 
 import io.trimfan.bench.history.RolloutOutcome;
+import io.trimfan.bench.history.StealPeriod;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.host.HostUsage;
 import io.trimfan.bench.monitor.Measurements;
@@ -24,6 +25,7 @@ public record Observation(
         List<RolloutOutcome> rollouts,
         Map<String, Double> convergenceSecondsByLeaf,
         List<HostUsage> hosts,
+        List<StealPeriod> steals,
         List<String> errors) {
     public Observation withoutWrites() {
         return new Observation(
@@ -35,6 +37,7 @@ public record Observation(
                 rollouts,
                 convergenceSecondsByLeaf,
                 hosts,
+                steals,
                 errors);
     }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.trimfan.bench.history.StealPeriod;
 import io.trimfan.bench.monitor.Measurements.ResourceSample;
 import java.time.Instant;
 import java.util.List;
@@ -63,6 +64,7 @@ public record Report(
         Map<String, Map<String, Long>> resultsByVersion,
         List<Rollout> rollouts,
         List<Marker> events,
+        List<StealPeriod> steals,
         List<Second> timeline,
         List<ResourceSample> resources) {
 

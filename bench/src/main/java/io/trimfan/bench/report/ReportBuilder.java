@@ -145,6 +145,7 @@ public final class ReportBuilder {
                 rolloutAudit.countResults(),
                 rollouts,
                 listMarkers(),
+                observation.steals(),
                 timeline,
                 measurements.resources());
     }

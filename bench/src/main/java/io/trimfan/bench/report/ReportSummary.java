@@ -154,6 +154,15 @@ public final class ReportSummary {
                     "missing",
                     Joiner.on(", ").withKeyValueSeparator(' ').join(report.missingReasons()) + " (with the warm-up)");
         }
+        if (!report.steals().isEmpty()) {
+            double stolenSeconds = report.steals().stream()
+                    .mapToDouble(period -> period.meanFraction() * (period.endSecond() - period.startSecond()))
+                    .sum();
+            lines.put(
+                    "stolen",
+                    formatText(
+                            "%.1f%% of the time of the events' roles", 100 * stolenSeconds / setup.durationSeconds()));
+        }
         lines.putAll(describeCauses(report));
         lines.putAll(describeRollouts(report.rollouts()));
         if (report.rollbackSecondsMax() > 0) {

@@ -13,6 +13,7 @@ import io.trimfan.bench.generator.RequestGenerator;
 import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.History;
 import io.trimfan.bench.history.Interval;
+import io.trimfan.bench.history.StealPeriod;
 import io.trimfan.bench.history.Trial;
 import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.host.Host;
@@ -43,6 +44,7 @@ import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
@@ -147,7 +149,9 @@ public final class Coordinator implements AutoCloseable {
      */
     Observation runTrial(DrivePlan plan, long driverPid, DoubleUnaryOperator trafficSender) {
         Workload workload = plan.workload();
-        if (injector == null && workload.events().stream().anyMatch(Event.Fault.class::isInstance)) {
+        if (injector == null
+                && workload.events().stream()
+                        .anyMatch(event -> event instanceof Event.Fault || event instanceof Event.Steal)) {
             throw invalidArgument("workload '%s' has fault events, which only 'bench run' can inject", workload.name());
         }
         historyListener.accept(History.EMPTY);
@@ -160,11 +164,13 @@ public final class Coordinator implements AutoCloseable {
                 + workload.traffic().warmupSeconds();
         TrialClock clock = new TrialClock(origin, workload.traffic().getDurationSeconds());
         ConvergenceWatcher watcher = new ConvergenceWatcher(workload, new TopologyAdmin(registry)::listLeaves);
+        List<StealPeriod> steals = new CopyOnWriteArrayList<>();
         EventRunner eventRunner = new EventRunner(
                 rollouts,
                 watcher,
                 fault -> requireNonNull(injector).injectFault(fault),
-                writes -> featureWriter.runEvent(writes, generator, clock));
+                writes -> featureWriter.runEvent(writes, generator, clock),
+                steal -> steals.addAll(requireNonNull(injector).runSteal(steal, plan.trialIndex(), clock)));
         var sampling = monitor.startSampling(clock);
         HostSampler hostSampler = new HostSampler(hosts);
         var hostUsage = hostSampler.measureUsage(clock).whenComplete((_, _) -> hostSampler.close());
@@ -207,6 +213,7 @@ public final class Coordinator implements AutoCloseable {
                 watcher.getOutcomes(),
                 watcher.getSecondsByLeaf(),
                 hostUsage.join(),
+                steals,
                 errors);
     }
 

@@ -24,7 +24,8 @@ final class EventRunner {
     private final ConvergenceWatcher watcher;
     private final Consumer<Event.Fault> faultHandler;
     private final Consumer<Event.Writes> writeHandler;
-    private final List<CompletableFuture<?>> writeEvents = new ArrayList<>();
+    private final Consumer<Event.Steal> stealHandler;
+    private final List<CompletableFuture<?>> backgroundEvents = new ArrayList<>();
     private final Map<Integer, CompletableFuture<?>> lastEventByModel = new HashMap<>();
     private final List<String> errors = new CopyOnWriteArrayList<>();
 
@@ -32,7 +33,9 @@ final class EventRunner {
             RolloutRunner rollouts,
             ConvergenceWatcher watcher,
             Consumer<Event.Fault> faultHandler,
-            Consumer<Event.Writes> writeHandler) {
+            Consumer<Event.Writes> writeHandler,
+            Consumer<Event.Steal> stealHandler) {
+        this.stealHandler = stealHandler;
         this.writeHandler = writeHandler;
         this.rollouts = rollouts;
         this.watcher = watcher;
@@ -52,18 +55,21 @@ final class EventRunner {
                     startRollout(
                             rollout, mayRetry, events.hasNext() && events.peek().atSeconds() == event.atSeconds());
                 case Event.Fault fault -> runEvent(fault, () -> faultHandler.accept(fault));
-                case Event.Writes writes ->
-                    writeEvents.add(CompletableFuture.runAsync(
-                            () -> runEvent(writes, () -> writeHandler.accept(writes)),
-                            Thread.ofPlatform().name("writes").daemon()::start));
+                case Event.Writes writes -> startEvent(writes, () -> writeHandler.accept(writes));
+                case Event.Steal steal -> startEvent(steal, () -> stealHandler.accept(steal));
                 case Event.ShiftPopularity _ -> {
                     // The request generator derives the popularity order from the time.
                 }
             }
         }
         lastEventByModel.values().forEach(CompletableFuture::join);
-        writeEvents.forEach(CompletableFuture::join);
+        backgroundEvents.forEach(CompletableFuture::join);
         return errors;
+    }
+
+    private void startEvent(Event event, Runnable action) {
+        backgroundEvents.add(CompletableFuture.runAsync(
+                () -> runEvent(event, action), Thread.ofPlatform().name("event").daemon()::start));
     }
 
     private void startRollout(Event.Rollout event, BooleanSupplier mayRetry, boolean nextEventIsSimultaneous) {

@@ -56,10 +56,10 @@ public final class GoodputSearch {
         this.progressListener = progressListener;
     }
 
-    /** Keeps only the rollouts, and those without backfills, which would enlarge the rows with every trial. */
+    /** Keeps only the steal events and the rollouts, the latter without backfills, which would enlarge the rows with every trial. */
     public static Workload selectRepeatableEvents(Workload workload) {
         List<Event> events = workload.events().stream()
-                .filter(Event.Rollout.class::isInstance)
+                .filter(event -> event instanceof Event.Rollout || event instanceof Event.Steal)
                 .map(event -> event instanceof Event.Canary canary
                         ? new Event.Canary(
                                 canary.atSeconds(),

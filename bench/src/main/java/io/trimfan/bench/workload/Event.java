@@ -11,7 +11,9 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Locale;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A rollout step, fault or traffic change during a run. */
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Event.Isolate.class, name = "isolate"),
     @JsonSubTypes.Type(value = Event.Slow.class, name = "slow"),
+    @JsonSubTypes.Type(value = Event.Steal.class, name = "steal"),
     @JsonSubTypes.Type(value = Event.Backfill.class, name = "backfill"),
     @JsonSubTypes.Type(value = Event.HotRow.class, name = "hot_row"),
     @JsonSubTypes.Type(value = Event.ShiftPopularity.class, name = "shift_popularity")
@@ -166,6 +169,51 @@ public sealed interface Event {
         public Slow {
             checkAtLeast("delay_ms", delayMillis, 0);
             checkAtLeast("duration_s", durationSeconds, 0);
+        }
+    }
+
+    /**
+     * Busy hosts: in each period, other nodes of each role lose a share of their time in short pauses. This is no
+     * {@link Fault}, because it relaxes no check.
+     */
+    record Steal(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+
+            @JsonProperty(value = "duration_s", required = true)
+            double durationSeconds,
+
+            @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+            List<Role> roles,
+
+            @JsonSetter(nulls = Nulls.FAIL) FractionRange nodeFraction,
+            @JsonSetter(nulls = Nulls.FAIL) FractionRange timeFraction,
+
+            @JsonProperty(value = "period_s", required = true)
+            double periodSeconds,
+
+            @JsonProperty(value = "mean_pause_ms", required = true)
+            double meanPauseMillis)
+            implements Event {
+        public Steal {
+            checkAtLeast("duration_s", durationSeconds, 0);
+            checkAtLeast("the length of roles", roles.size(), 1);
+            checkRange("the min of time_fraction", timeFraction.min(), 0.01, 1);
+            checkAtLeast("period_s", periodSeconds, 0.1);
+            checkAtLeast("mean_pause_ms", meanPauseMillis, 1);
+        }
+    }
+
+    /** A uniform distribution. */
+    record FractionRange(
+            @JsonProperty(required = true) double min,
+            @JsonProperty(required = true) double max) {
+        public FractionRange {
+            checkRange("min", min, 0, 1);
+            checkRange("max", max, min, 1);
+        }
+
+        public double drawFraction(RandomGenerator random) {
+            return min + (max - min) * random.nextDouble();
         }
     }
 

@@ -79,7 +79,8 @@ public final class TrialFixture {
                 List.of(),
                 loadByLeaf);
         return ReportBuilder.buildReport(
-                new Observation(trial, "SQLite", 1, null, measurements, rollouts, Map.of(), hosts, List.of()),
+                new Observation(
+                        trial, "SQLite", 1, null, measurements, rollouts, Map.of(), hosts, List.of(), List.of()),
                 tally,
                 true);
     }
