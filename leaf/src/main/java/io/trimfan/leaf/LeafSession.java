@@ -12,7 +12,6 @@ import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.resident.table.ResidentDecoder;
 import io.trimfan.transport.Link;
-import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
@@ -26,6 +25,7 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.Message.Withdrawal;
+import io.trimfan.transport.MovableLinkListener;
 import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.Scheduler;
 import java.io.IOException;
@@ -36,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The leaf's end of one connection: the handshake, announcements, and the check and scoring of each frame. */
-public final class LeafSession implements LinkListener {
+public final class LeafSession implements MovableLinkListener {
     private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(10);
     /** A live root sends a heartbeat every few seconds, so a longer silence means that its machine has failed. */
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(60);
@@ -133,6 +133,21 @@ public final class LeafSession implements LinkListener {
             partialFrameNanos = OptionalLong.of(nowNanos);
             getLink().send(new Message.Progress());
         }
+    }
+
+    @Override
+    public void onThreadExit() {
+        getProgressReporter().removeLink(getLink());
+        requireNonNull(idleCheck).cancel();
+    }
+
+    @Override
+    public void onThreadEntry() {
+        if (announcedState != null && protocolVersion >= Message.PROGRESS_PROTOCOL_VERSION) {
+            getProgressReporter().addLink(getLink());
+        }
+        long timeoutNanos = announcedState == null ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+        idleCheck = getLink().getScheduler().schedule(timeoutNanos, this::closeIfIdle);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
 import io.trimfan.core.TrimfanException;
@@ -14,7 +15,9 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.TlsFiles;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.LinkListener;
+import io.trimfan.transport.MovableLinkListener;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +34,21 @@ public final class LinkServer {
             HostAndPort address,
             @Nullable TlsFiles tls,
             Supplier<LinkListener> listenerFactory) {
-        return bindSocket(
-                eventLoops,
-                address,
-                tls,
-                channel -> NettyLink.install(channel, listenerFactory.get(), new DeferredFlushes(), READ_SIZE));
+        List<EventLoop> loops = eventLoops.getSchedulers().stream()
+                .map(EventLoopScheduler::eventLoop)
+                .toList();
+        LinkBalancer<EventLoop> balancer = new LinkBalancer<>(loops);
+        if (loops.size() > 1) {
+            balancer.start(loops.getFirst());
+        }
+        return bindSocket(eventLoops, address, tls, channel -> {
+            LinkListener listener = listenerFactory.get();
+            NettyLink link = NettyLink.install(channel, listener, new DeferredFlushes(), READ_SIZE);
+            if (listener instanceof MovableLinkListener) {
+                balancer.addMember(link);
+                var _ = channel.closeFuture().addListener(_ -> balancer.removeMember(link));
+            }
+        });
     }
 
     /** Like {@link #listen}, for another protocol: {@code initializer} adds the handlers of each connection. */

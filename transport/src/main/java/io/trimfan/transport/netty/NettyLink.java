@@ -2,9 +2,11 @@ package io.trimfan.transport.netty;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -15,14 +17,16 @@ import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.MessageCodec;
+import io.trimfan.transport.MovableLinkListener;
 import io.trimfan.transport.Scheduler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Link} over a Netty channel, and that channel's last handler. */
-final class NettyLink extends ByteToMessageDecoder implements Link {
+final class NettyLink extends ByteToMessageDecoder implements Link, LinkBalancer.Member<EventLoop> {
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
     /** How long the answer to one frame of a read may wait for the answers to the next. */
@@ -31,23 +35,26 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     private final Channel channel;
     private final DeferredFlushes flushes;
     private final LinkListener listener;
-    private final Scheduler scheduler;
+    private final ChannelScheduler scheduler;
+    private final AtomicLong busyNanos = new AtomicLong();
     private int maxBodyLength = Frame.MAX_HANDSHAKE_BODY_LENGTH;
 
     private long lastFlushNanos;
     private boolean local;
     private boolean closed;
+    private boolean closeReported;
     private @Nullable Throwable failure;
 
     private NettyLink(Channel channel, LinkListener listener, DeferredFlushes flushes) {
         this.flushes = flushes;
         this.channel = channel;
         this.listener = listener;
-        scheduler = new EventLoopScheduler(channel.eventLoop());
+        scheduler = new ChannelScheduler(channel);
     }
 
     /** Attaches {@code listener}. Without TLS, a frame of up to {@code readSize} bytes is decoded where it was read. */
-    static void install(Channel channel, LinkListener listener, DeferredFlushes flushes, int readSize) {
+    @CanIgnoreReturnValue
+    static NettyLink install(Channel channel, LinkListener listener, DeferredFlushes flushes, int readSize) {
         NettyLink link = new NettyLink(channel, listener, flushes);
         channel.config()
                 .setAllocator(Frame.ALLOCATOR)
@@ -57,6 +64,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
                                 : new FixedRecvByteBufAllocator(readSize))
                 .setWriteBufferWaterMark(SEND_QUEUE_LIMITS);
         channel.pipeline().addLast(link);
+        return link;
     }
 
     @Override
@@ -94,6 +102,36 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     }
 
     @Override
+    public EventLoop getThread() {
+        return channel.eventLoop();
+    }
+
+    @Override
+    public long getBusyNanos() {
+        return busyNanos.get();
+    }
+
+    /** Requires a {@link MovableLinkListener}, and {@link DeferredFlushes} of its own. */
+    @Override
+    public void moveToThread(EventLoop target) {
+        MovableLinkListener movable = (MovableLinkListener) listener;
+        scheduler.execute(() -> {
+            if (closed || !channel.isActive()) {
+                return;
+            }
+            scheduler.moveChannel(
+                    target,
+                    movable::onThreadExit,
+                    () -> {
+                        movable.onThreadEntry();
+                        // The old thread was waiting for room in the socket, if any bytes are queued.
+                        channel.flush();
+                    },
+                    this::reportClose);
+        });
+    }
+
+    @Override
     public void channelActive(ChannelHandlerContext context) {
         InetAddress peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         local = peer.isLoopbackAddress() || peer.equals(((InetSocketAddress) channel.localAddress()).getAddress());
@@ -102,11 +140,13 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-        lastFlushNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
+        lastFlushNanos = startNanos;
         try {
             super.channelRead(context, bytes);
         } finally {
             flushes.flushChannels();
+            busyNanos.addAndGet(System.nanoTime() - startNanos);
         }
     }
 
@@ -139,7 +179,14 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        reportClose();
+    }
+
+    private void reportClose() {
         closed = true;
-        listener.onClose(failure);
+        if (!closeReported) {
+            closeReported = true;
+            listener.onClose(failure);
+        }
     }
 }
