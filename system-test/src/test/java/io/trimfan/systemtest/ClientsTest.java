@@ -196,6 +196,8 @@ class ClientsTest {
         assertThat(findMatches(file, "(trimfan_\\w+)"))
                 // Only a model that reads strings has these two. StringCategoryRolloutTest checks them.
                 .filteredOn(name -> !name.matches("trimfan_leaf_(unseen|sampled)_strings_total"))
+                // Only a model with several outputs has this one. OnnxServingTest checks it.
+                .filteredOn(name -> !name.equals("trimfan_root_sampled_output_scores_total"))
                 .isNotEmpty()
                 .allMatch(name -> metrics.contains("# TYPE " + name + " "));
     }
