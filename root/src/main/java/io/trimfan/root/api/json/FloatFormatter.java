@@ -1,7 +1,8 @@
 package io.trimfan.root.api.json;
 
-import java.util.stream.DoubleStream;
+import io.trimfan.core.Bytes;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Writes the same shortest decimal as {@link Float#toString}, without allocating for floats of ordinary magnitude. */
 final class FloatFormatter {
@@ -14,12 +15,19 @@ final class FloatFormatter {
     /** The length of the longest output, such as {@code -0.000015258793} or {@code -1.17549435E-38}. */
     static final int MAX_LENGTH = 15;
 
+    /** How many bytes after its output a call may overwrite. */
+    static final int PADDING_SIZE = 2 * Long.BYTES;
+
     static final int MIN_EXPONENT = -16;
     static final int MAX_EXPONENT = 19;
 
     private static final int FRACTION_MASK = (1 << (Float.PRECISION - 1)) - 1;
+    private static final int MAX_SCALE = 12;
+    private static final long ZERO_CHARACTERS = 0x3030_3030_3030_3030L;
+    private static final long[] LONG_POWERS_OF_TEN =
+            LongStream.iterate(1, power -> power * 10).limit(MAX_SCALE + 1).toArray();
     private static final double[] POWERS_OF_TEN =
-            DoubleStream.iterate(1, power -> power * 10).limit(13).toArray();
+            LongStream.of(LONG_POWERS_OF_TEN).asDoubleStream().toArray();
     private static final int[] SCALE_BY_EXPONENT = IntStream.rangeClosed(MIN_EXPONENT, MAX_EXPONENT)
             .map(exponent -> (int) Math.ceil(-Math.log10(Math.ulp(Math.scalb(1f, exponent)))))
             .toArray();
@@ -40,25 +48,41 @@ final class FloatFormatter {
         double shorter = Math.rint(scaled);
         boolean hasShorter = 2 * Math.abs(shorter - scaled) < Math.ulp(value) * POWERS_OF_TEN[scale - 1];
         int digits = (int) (hasShorter ? shorter * 10 : Math.rint(scaled * 10));
-        while (digits % 10 == 0 && scale > 1) {
-            digits /= 10;
-            scale--;
-        }
-        int integerDigitCount = 1;
-        while (magnitude >= POWERS_OF_TEN[integerDigitCount]) {
-            integerDigitCount++;
-        }
-        // The digits of a positive value overwrite the sign, which avoids an unpredictable branch.
+        int integerPart = (int) magnitude;
+        long fraction = digits * LONG_POWERS_OF_TEN[MAX_SCALE - scale] - integerPart * LONG_POWERS_OF_TEN[MAX_SCALE];
+        // The digits of a positive value overwrite the sign. No step has an unpredictable branch.
         output[offset] = '-';
-        int pointOffset = offset + (bits >>> (Integer.SIZE - 1)) + integerDigitCount;
+        int pointOffset = writeInteger(integerPart, output, offset + (bits >>> (Integer.SIZE - 1)));
         output[pointOffset] = '.';
-        for (int index = scale; index > 0; index--, digits /= 10) {
-            output[pointOffset + index] = (byte) ('0' + digits % 10);
-        }
-        for (int index = 1; index <= integerDigitCount; index++, digits /= 10) {
-            output[pointOffset - index] = (byte) ('0' + digits % 10);
-        }
-        return pointOffset + 1 + scale;
+        return writeFraction(fraction, output, pointOffset + 1);
+    }
+
+    private static int writeInteger(int value, byte[] output, int offset) {
+        long digits = splitDigits(value);
+        int leadingZeroCount = Long.numberOfTrailingZeros(digits | (1L << (Long.SIZE - Byte.SIZE))) / Byte.SIZE;
+        Bytes.setLong(output, offset, (digits | ZERO_CHARACTERS) >>> (Byte.SIZE * leadingZeroCount));
+        return offset + Long.BYTES - leadingZeroCount;
+    }
+
+    /** Writes {@code value} as {@link #MAX_SCALE} digits, less the trailing zeros after the first digit. */
+    private static int writeFraction(long value, byte[] output, int offset) {
+        long head = splitDigits((int) (value / 10_000));
+        long tail = splitDigits((int) (value % 10_000)) >>> Integer.SIZE;
+        Bytes.setLong(output, offset, head | ZERO_CHARACTERS);
+        Bytes.setLong(output, offset + Long.BYTES, tail | ZERO_CHARACTERS);
+        int tailZeroCount = Long.numberOfLeadingZeros(tail) / Byte.SIZE;
+        // The head's zeros are trailing only if all 8 bytes of the tail are zeros.
+        int headZeroCount = tailZeroCount / Long.BYTES * (Long.numberOfLeadingZeros(head | 1) / Byte.SIZE);
+        return offset + 2 * Long.BYTES - tailZeroCount - headZeroCount;
+    }
+
+    /** Returns the 8 decimal digits of {@code value}, the first in the lowest byte. Each step divides all lanes by one multiplication. */
+    private static long splitDigits(int value) {
+        long quads = (value / 10_000) | ((long) (value % 10_000) << Integer.SIZE);
+        long hundreds = ((quads * 10_486) >>> 20) & 0x7F_0000_007FL;
+        long pairs = hundreds | ((quads - 100 * hundreds) << Short.SIZE);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        return tens | ((pairs - 10 * tens) << Byte.SIZE);
     }
 
     /** Writes the ASCII {@code text} at {@code offset}, and returns the offset after it. */

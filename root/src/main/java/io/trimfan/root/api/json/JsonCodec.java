@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
@@ -18,6 +17,7 @@ import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.BatchResult;
 import io.trimfan.root.api.call.Compression;
+import io.trimfan.root.api.call.EncodedResponse;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
@@ -110,18 +110,22 @@ public enum JsonCodec implements ApiCodec {
     }
 
     @Override
-    public HttpResponse toResponse(HttpData content) {
-        return HttpResponse.of(HttpStatus.OK, MediaType.JSON, content);
+    public EncodedResponse toResponse(HttpData content) {
+        return new EncodedResponse(
+                ResponseHeaders.builder(HttpStatus.OK)
+                        .contentType(MediaType.JSON)
+                        .build(),
+                content);
     }
 
     @Override
-    public HttpResponse encodeError(ApiError error) {
+    public EncodedResponse encodeError(ApiError error) {
         ResponseHeadersBuilder headers =
                 ResponseHeaders.builder(error.httpStatus()).contentType(MediaType.JSON);
         if (error.httpStatus().equals(HttpStatus.UNAUTHORIZED)) {
             headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
-        return HttpResponse.of(headers.build(), formatError(error.code(), error.message()));
+        return new EncodedResponse(headers.build(), formatError(error.code(), error.message()));
     }
 
     public static HttpData formatError(String code, String message) {

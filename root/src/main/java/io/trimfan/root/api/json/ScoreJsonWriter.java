@@ -32,7 +32,7 @@ public final class ScoreJsonWriter {
     private ScoreJsonWriter(OutputStream output, JsonGenerator json, int scoreCount) {
         this.output = output;
         this.json = json;
-        scoreText = new byte[scoreCount * (FloatFormatter.MAX_LENGTH + 1)];
+        scoreText = new byte[scoreCount * (FloatFormatter.MAX_LENGTH + 1) + FloatFormatter.PADDING_SIZE];
     }
 
     /** The caller owns the returned buffer. */

@@ -46,7 +46,7 @@ class FloatFormatterTest {
     }
 
     private static String formatFloat(float value) {
-        byte[] output = new byte[FloatFormatter.MAX_LENGTH];
+        byte[] output = new byte[FloatFormatter.MAX_LENGTH + FloatFormatter.PADDING_SIZE];
         return new String(output, 0, FloatFormatter.writeFloat(value, output, 0), US_ASCII);
     }
 }
