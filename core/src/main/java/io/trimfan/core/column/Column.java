@@ -1,12 +1,15 @@
 package io.trimfan.core.column;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.trimfan.core.Bytes;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.ElementCodec;
 import io.trimfan.core.value.FeatureValue;
+import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -143,18 +146,24 @@ public final class Column implements ColumnRun {
     }
 
     /** Equal to {@link #ofDoubles}, without a call per element for the common column of finite float32 scalars. */
-    public static Column ofFloats(Feature feature, Shape shape, float[] elements) {
+    public static Column ofFloats(Feature feature, Shape shape, FloatBuffer elements) {
         if (feature.type() == ValueType.FLOAT32 && feature.isScalar()) {
             Column column = new Column(feature, shape);
-            int index = 0;
-            for (; index < column.valueCount && Float.isFinite(elements[index]); index++) {
-                Bytes.setInt(column.values, index * Float.BYTES, Float.floatToRawIntBits(elements[index]));
-            }
-            if (index == column.valueCount) {
+            ByteBuffer.wrap(column.values).order(LITTLE_ENDIAN).asFloatBuffer().put(0, elements, 0, column.valueCount);
+            if (isEveryFloatFinite(column.values)) {
                 return column;
             }
         }
-        return ofDoubles(feature, shape, index -> elements[index]);
+        return ofDoubles(feature, shape, elements::get);
+    }
+
+    // Only an exponent of all ones carries into the sign bit.
+    private static boolean isEveryFloatFinite(byte[] floats) {
+        int carries = 0;
+        for (int offset = 0; offset < floats.length; offset += Float.BYTES) {
+            carries |= (Bytes.getInt(floats, offset) & 0x7F80_0000) + 0x0080_0000;
+        }
+        return carries >= 0;
     }
 
     public Feature getFeature() {

@@ -8,6 +8,7 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
+import java.nio.FloatBuffer;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,8 @@ class ColumnTest {
 
     @Test
     void nansAndNullIndexesBothMakeRowsNull() {
-        Column column = Column.ofFloats(SCORE.asNullable(), createShape(4, 3, 0b0010), new float[] {1, Float.NaN, 2});
+        Column column = Column.ofFloats(
+                SCORE.asNullable(), createShape(4, 3, 0b0010), FloatBuffer.wrap(new float[] {1, Float.NaN, 2}));
         assertThat(IntStream.range(0, 4).mapToObj(column::getValue))
                 .containsExactly(
                         FeatureValue.ofDoubles(SCORE, 1),
@@ -30,11 +32,11 @@ class ColumnTest {
 
     @Test
     void floatsMustBeFinite() {
-        assertThat(Column.ofFloats(SCORE, Shape.of(2, 2), new float[] {1, 2})
+        assertThat(Column.ofFloats(SCORE, Shape.of(2, 2), FloatBuffer.wrap(new float[] {1, 2}))
                         .getValue(1)
                         .getFloat(0))
                 .isEqualTo(2);
-        assertThatThrownBy(() -> Column.ofFloats(SCORE, Shape.of(2, 2), new float[] {1, Float.NaN}))
+        assertThatThrownBy(() -> Column.ofFloats(SCORE, Shape.of(2, 2), FloatBuffer.wrap(new float[] {1, Float.NaN})))
                 .hasMessageContaining("value NaN");
     }
 

@@ -105,7 +105,7 @@ record OperatorRoutes(
         builder.route().get(path).build((context, request) -> {
             ApiError refusal = authorizer.findRefusal(request.headers(), role);
             if (refusal != null) {
-                return JsonCodec.INSTANCE.encodeError(refusal);
+                return JsonCodec.INSTANCE.encodeError(refusal).toHttpResponse();
             }
             return renderResponse(context, type, () -> HttpData.wrap(body.get()));
         });
@@ -117,7 +117,11 @@ record OperatorRoutes(
                         () -> HttpResponse.of(
                                 HttpStatus.OK, type, UnsentResponses.reserveContent(context, renderer.get())),
                         context.blockingTaskExecutor())
-                .recover(TrimfanException.class, failure -> JsonCodec.INSTANCE.encodeError(ApiError.of(failure)));
+                .recover(
+                        TrimfanException.class,
+                        failure -> JsonCodec.INSTANCE
+                                .encodeError(ApiError.of(failure))
+                                .toHttpResponse());
     }
 
     private static void addPageAsset(ServerBuilder builder, String path, String resourceName, MediaType mediaType) {

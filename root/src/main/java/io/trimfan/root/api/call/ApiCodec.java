@@ -1,7 +1,6 @@
 package io.trimfan.root.api.call;
 
 import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.netty.buffer.ByteBufAllocator;
 import io.trimfan.core.catalog.Catalog;
@@ -37,7 +36,7 @@ public interface ApiCodec {
     HttpData encodeDeleteResponse(BatchResult result);
 
     /** Returns the successful response with {@code content}, which one of the methods above has encoded. */
-    HttpResponse toResponse(HttpData content);
+    EncodedResponse toResponse(HttpData content);
 
-    HttpResponse encodeError(ApiError error);
+    EncodedResponse encodeError(ApiError error);
 }

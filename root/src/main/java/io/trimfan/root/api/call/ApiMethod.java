@@ -1,6 +1,5 @@
 package io.trimfan.root.api.call;
 
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.MethodDescriptor;
 import io.trimfan.node.Role;
 
@@ -8,6 +7,6 @@ import io.trimfan.node.Role;
 public record ApiMethod(MethodDescriptor<?, ?> grpcMethod, String jsonPath, Role role, Handler handler) {
     @FunctionalInterface
     public interface Handler {
-        Admission admitCall(ServiceRequestContext context, ApiCodec codec);
+        Admission admitCall(ClientCall call, ApiCodec codec);
     }
 }

@@ -1,16 +1,12 @@
 package io.trimfan.root.api.call;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
-import com.linecorp.armeria.common.logging.RequestLogProperty;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.channel.Channel;
 import io.netty.util.AsciiString;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
@@ -73,29 +69,28 @@ public final class ScoreHandler {
                 .register(registry);
     }
 
-    public Admission admitCall(ServiceRequestContext context, ApiCodec codec) {
+    public Admission admitCall(ClientCall call, ApiCodec codec) {
         if (!readiness.getAsBoolean()) {
             return ApiError.NOT_READY;
         }
-        long sendDelayNanos = SendDelay.getDelayNanos(getChannel(context));
+        long sendDelayNanos = SendDelay.getDelayNanos(call.getChannel());
         Permit permit = service.tryAdmit();
         if (permit == null) {
             return OVERLOADED;
         }
-        permit.recordSocketWait(SocketWait.getWaitNanos(getChannel(context)));
-        return new Admission.Admitted(
-                body -> scoreRequest(context, codec, body, permit, sendDelayNanos), permit::release);
+        permit.recordSocketWait(SocketWait.getWaitNanos(call.getChannel()));
+        return new Admission.Admitted(body -> scoreRequest(call, codec, body, permit, sendDelayNanos), permit::release);
     }
 
     private CompletableFuture<Admission.Response> scoreRequest(
-            ServiceRequestContext context, ApiCodec codec, byte[] body, Permit permit, long sendDelayNanos) {
+            ClientCall call, ApiCodec codec, byte[] body, Permit permit, long sendDelayNanos) {
         long bodyNanos = System.nanoTime();
         permit.acceptBody();
-        permit.useRowSize(getConnectionRowSize(context));
+        permit.useRowSize(getConnectionRowSize(call));
         ScoreArguments arguments = codec.decodeScoreRequest(body, resolver);
         // A debug request explains a score, and no user sees it.
         FeatureLog log = featureLog != null && !arguments.debug() && featureLog.selectRequest() ? featureLog : null;
-        ScoreQuery query = arguments.toQuery(codec.findTimeout(context.request().headers()), log != null);
+        ScoreQuery query = arguments.toQuery(codec.findTimeout(call.getHeaders()), log != null);
         // The response would be late, and would delay the later ones.
         if (sendDelayNanos > query.timeout().toNanos() / 2) {
             throw new TrimfanException(
@@ -105,7 +100,7 @@ public final class ScoreHandler {
         }
         inlineFeatures.recordFeatures(arguments.features(), bodyNanos);
         if (arguments.debug()) {
-            return scoreWithInputs(context, codec, arguments, query, permit).thenApply(Admission.Response::of);
+            return scoreWithInputs(call, codec, arguments, query, permit).thenApply(Admission.Response::of);
         }
 
         // Encoding on the connection's event loop frees the worker, and leaves the bytes in the cache of the core that
@@ -115,7 +110,8 @@ public final class ScoreHandler {
                         result -> {
                             checkDeadline(permit, HttpData.empty());
                             ScoreReply reply = ScoreReply.of(arguments, result, service.getTopology(), List.of());
-                            HttpData response = codec.encodeScoreResponse(reply, context.alloc());
+                            HttpData response = codec.encodeScoreResponse(
+                                    reply, call.getChannel().alloc());
                             checkDeadline(permit, response);
                             RequestTiming timing = new RequestTiming(
                                     permit.getAdmissionNanos(),
@@ -124,14 +120,14 @@ public final class ScoreHandler {
                                     System.nanoTime(),
                                     Instant.now());
                             return new Admission.Response(response, () -> {
-                                recordOutcome(context, query, result, timing);
+                                recordOutcome(call, query, result, timing);
                                 if (log != null) {
                                     log.submitRequest(
                                             arguments.clientRequestId(), result, reply.ranking(), service.getCatalog());
                                 }
                             });
                         },
-                        context.eventLoop().withoutContext());
+                        call.getChannel().eventLoop());
     }
 
     /** Closes {@code response} if a refusal replaces it. */
@@ -145,19 +141,13 @@ public final class ScoreHandler {
         }
     }
 
-    private static Channel getChannel(ServiceRequestContext context) {
-        return requireNonNull(
-                context.log().ensureAvailable(RequestLogProperty.SESSION).channel());
-    }
-
-    private static RecentRowSize getConnectionRowSize(ServiceRequestContext context) {
-        Attribute<RecentRowSize> attribute = getChannel(context).attr(ROW_SIZE);
+    private static RecentRowSize getConnectionRowSize(ClientCall call) {
+        Attribute<RecentRowSize> attribute = call.getChannel().attr(ROW_SIZE);
         RecentRowSize created = new RecentRowSize();
         return requireNonNullElse(attribute.setIfAbsent(created), created);
     }
 
-    private void recordOutcome(
-            ServiceRequestContext context, ScoreQuery query, ScoreResult result, RequestTiming timing) {
+    private void recordOutcome(ClientCall call, ScoreQuery query, ScoreResult result, RequestTiming timing) {
         boolean late = timing.endNanos() - timing.startNanos() > query.timeout().toNanos();
         if (!result.missingPartitions().isEmpty()) {
             partialResponses.increment();
@@ -166,15 +156,15 @@ public final class ScoreHandler {
             lateResponses.increment();
         }
         traffic.recordResponse(result, timing.endNanos() - timing.startNanos(), late);
-        context.setAdditionalResponseHeader(SERVER_TIMING, timing.formatHeader(result));
+        call.addResponseHeader(SERVER_TIMING, timing.formatHeader(result));
         if (traces != null) {
-            traces.recordRequest(context.request().headers(), result, timing, late);
+            traces.recordRequest(call.getHeaders(), result, timing, late);
         }
     }
 
     // The inputs can be hundreds of times larger than the scores, so they are formatted off the event loop.
     private CompletableFuture<HttpData> scoreWithInputs(
-            ServiceRequestContext context, ApiCodec codec, ScoreArguments arguments, ScoreQuery query, Permit permit) {
+            ClientCall call, ApiCodec codec, ScoreArguments arguments, ScoreQuery query, Permit permit) {
         if (!debugPermits.tryAcquire()) {
             throw new TrimfanException(
                     Code.RESOURCE_EXHAUSTED,
@@ -192,9 +182,9 @@ public final class ScoreHandler {
                                             result,
                                             service.getTopology(),
                                             DebugInputs.formatRows(result, service.getCatalog())),
-                                    context.alloc());
+                                    call.getChannel().alloc());
                         },
-                        context.blockingTaskExecutor())
+                        call.getBlockingExecutor())
                 .whenComplete((_, _) -> debugPermits.release());
     }
 

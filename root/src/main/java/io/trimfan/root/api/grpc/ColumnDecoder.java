@@ -16,6 +16,7 @@ import io.trimfan.root.api.call.ApiLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 import java.util.BitSet;
 
 /** Converts the protobuf form of a column. {@link Column} checks its shape and the range of each element. */
@@ -41,11 +42,9 @@ final class ColumnDecoder {
             checkStringCount(feature, message);
             return decodeColumn(feature, PARSER.parseFrom(message), rowCount);
         }
-        float[] elements = new float[rowCount];
-        message.position(message.limit() - floatsSize)
+        FloatBuffer elements = message.position(message.limit() - floatsSize)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .asFloatBuffer()
-                .get(elements);
+                .asFloatBuffer();
         return Column.ofFloats(feature, Column.Shape.of(rowCount, rowCount), elements);
     }
 

@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaders;
-import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
@@ -29,6 +28,7 @@ import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.BatchResult;
 import io.trimfan.root.api.call.Compression;
+import io.trimfan.root.api.call.EncodedResponse;
 import io.trimfan.root.api.call.EventBatch;
 import io.trimfan.root.api.call.FeatureResolver;
 import io.trimfan.root.api.call.ScoreArguments;
@@ -162,12 +162,12 @@ public enum GrpcCodec implements ApiCodec {
     }
 
     @Override
-    public HttpResponse toResponse(HttpData content) {
-        return HttpResponse.of(RESPONSE_HEADERS, content, OK_TRAILERS);
+    public EncodedResponse toResponse(HttpData content) {
+        return new EncodedResponse(RESPONSE_HEADERS, content, OK_TRAILERS);
     }
 
     @Override
-    public HttpResponse encodeError(ApiError error) {
+    public EncodedResponse encodeError(ApiError error) {
         ResponseHeadersBuilder headers = RESPONSE_HEADERS.toBuilder()
                 .addInt(GrpcHeaderNames.GRPC_STATUS, error.grpcCode().value())
                 .add(GrpcHeaderNames.GRPC_MESSAGE, StatusMessageEscaper.escape(error.message()));
@@ -175,7 +175,7 @@ public enum GrpcCodec implements ApiCodec {
             // The status is that of an overload. A negative pushback tells every gRPC client not to retry.
             headers.addInt("grpc-retry-pushback-ms", -1);
         }
-        return HttpResponse.of(headers.endOfStream(true).build());
+        return new EncodedResponse(headers.endOfStream(true).build(), HttpData.empty());
     }
 
     public static HttpData frameMessage(Message message) {

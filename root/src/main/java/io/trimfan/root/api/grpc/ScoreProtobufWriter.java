@@ -61,9 +61,8 @@ public final class ScoreProtobufWriter {
         ByteBuffer output = GrpcCodec.writePrefix(frame.nioBuffer(0, frameSize), messageSize);
         output.order(ByteOrder.LITTLE_ENDIAN).put(envelope);
         writeFieldStart(output, CANDIDATE_REVISIONS_FIELD_NUMBER, revisionsSize);
-        for (int index = 0; index < candidates.getCount(); index++) {
-            output.putLong(candidates.getRevision(index));
-        }
+        output.asLongBuffer().put(candidates.revisions());
+        output.position(output.position() + revisionsSize);
         for (int index = 0; index < headers.length; index++) {
             writeResult(output, headers[index], partitions.get(index));
         }

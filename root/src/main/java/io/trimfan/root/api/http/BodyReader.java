@@ -2,10 +2,7 @@ package io.trimfan.root.api.http;
 
 import static java.util.Objects.requireNonNull;
 
-import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.HttpObject;
-import com.linecorp.armeria.common.HttpRequest;
-import com.linecorp.armeria.common.stream.SubscriptionOption;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -17,26 +14,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.reactivestreams.Subscriber;
-import org.reactivestreams.Subscription;
 
 /**
  * Buffers one request body, within limits on its size, its upload time, and the bytes of all calls in progress.
  * Armeria's own aggregation has no shared limit. Used only on the connection's event loop.
  */
-final class BodyReader implements Subscriber<HttpObject> {
+final class BodyReader {
     private final CompletableFuture<byte[]> body = new CompletableFuture<>();
-    private final List<HttpData> chunks = new ArrayList<>();
-    private final HttpRequest request;
+    private final List<ByteBuf> chunks = new ArrayList<>();
+    private final Exchange exchange;
     private final EventLoop eventLoop;
     private final MemoryBudget byteBudget;
     private final MemoryBudget.Reservation reservation;
     private @Nullable Future<?> timeout;
     private int byteCount;
 
-    BodyReader(HttpRequest request, EventLoop eventLoop, MemoryBudget byteBudget) {
-        this.request = request;
-        this.eventLoop = eventLoop;
+    BodyReader(Exchange exchange, MemoryBudget byteBudget) {
+        this.exchange = exchange;
+        eventLoop = exchange.getChannel().eventLoop();
         this.byteBudget = byteBudget;
         reservation =
                 byteBudget.openRevocableReservation(() -> eventLoop.execute(() -> failRead(createExhaustedError())));
@@ -44,7 +39,7 @@ final class BodyReader implements Subscriber<HttpObject> {
 
     /** Returns the body. After a failure, the rest of it is discarded. */
     CompletableFuture<byte[]> readBody() {
-        if (request.headers().contentLength() > ApiLimits.MAX_BODY_BYTES) {
+        if (exchange.getHeaders().contentLength() > ApiLimits.MAX_BODY_BYTES) {
             failRead(createTooLargeError());
         }
         consumeChunks();
@@ -60,7 +55,7 @@ final class BodyReader implements Subscriber<HttpObject> {
 
     private void consumeChunks() {
         timeout = eventLoop.schedule(this::abortUpload, ApiLimits.BODY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-        request.subscribe(this, eventLoop, SubscriptionOption.WITH_POOLED_OBJECTS);
+        exchange.startBody(this);
     }
 
     private void abortUpload() {
@@ -69,7 +64,7 @@ final class BodyReader implements Subscriber<HttpObject> {
                 "the request body was incomplete after %d s, at %d bytes",
                 ApiLimits.BODY_TIMEOUT.toSeconds(),
                 byteCount));
-        request.abort();
+        exchange.abortUpload();
     }
 
     private void cancelTimeout() {
@@ -88,32 +83,23 @@ final class BodyReader implements Subscriber<HttpObject> {
         reservation.close();
     }
 
-    @Override
-    public void onSubscribe(Subscription subscription) {
-        subscription.request(Long.MAX_VALUE);
-    }
-
-    @Override
-    public void onNext(HttpObject object) {
-        if (!(object instanceof HttpData chunk)) {
-            return;
-        }
+    /** Takes ownership of {@code chunk}. */
+    void addChunk(ByteBuf chunk) {
         if (body.isDone()) {
-            chunk.close();
+            chunk.release();
             return;
         }
         chunks.add(chunk);
-        if (chunk.length() > ApiLimits.MAX_BODY_BYTES - byteCount) {
+        if (chunk.readableBytes() > ApiLimits.MAX_BODY_BYTES - byteCount) {
             failRead(createTooLargeError());
-        } else if (reservation.tryAdd(chunk.length())) {
-            byteCount += chunk.length();
+        } else if (reservation.tryAdd(chunk.readableBytes())) {
+            byteCount += chunk.readableBytes();
         } else {
             failRead(createExhaustedError());
         }
     }
 
-    @Override
-    public void onComplete() {
+    void finishBody() {
         cancelTimeout();
         if (body.isDone()) {
             return;
@@ -121,16 +107,15 @@ final class BodyReader implements Subscriber<HttpObject> {
         reservation.pin();
         byte[] bytes = new byte[byteCount];
         int offset = 0;
-        for (HttpData chunk : chunks) {
-            chunk.byteBuf().readBytes(bytes, offset, chunk.length());
-            offset += chunk.length();
+        for (ByteBuf chunk : chunks) {
+            chunk.getBytes(chunk.readerIndex(), bytes, offset, chunk.readableBytes());
+            offset += chunk.readableBytes();
         }
         releaseChunks();
         body.complete(bytes);
     }
 
-    @Override
-    public void onError(Throwable cause) {
+    void abortBody(Throwable cause) {
         cancelTimeout();
         failRead(new TrimfanException(Code.INVALID_ARGUMENT, cause, "the request was aborted at %d bytes", byteCount));
     }
@@ -141,7 +126,7 @@ final class BodyReader implements Subscriber<HttpObject> {
     }
 
     private void releaseChunks() {
-        chunks.forEach(HttpData::close);
+        chunks.forEach(ByteBuf::release);
         chunks.clear();
     }
 

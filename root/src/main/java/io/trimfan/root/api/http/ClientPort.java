@@ -7,10 +7,13 @@ import com.linecorp.armeria.common.util.Exceptions;
 import com.linecorp.armeria.server.GracefulShutdown;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceConfig;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.AsciiString;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -21,6 +24,10 @@ import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.root.api.call.SendDelay;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +55,55 @@ public final class ClientPort implements AutoCloseable {
     private final MemoryBudget responseBudget = RootMemory.createResponseBudget();
     private final EventLoopGroup eventLoops;
     private final Server server;
+    private final StreamCalls streamCalls = new StreamCalls();
     private volatile boolean draining;
+
+    /** The calls that bypass Armeria, which would abort them when it stops. So the last of them stops it. */
+    private final class StreamCalls implements StreamDispatcher.Port {
+        private final Map<AsciiString, UnaryEndpoint> endpointByPath = new ConcurrentHashMap<>();
+        private final AtomicInteger callCount = new AtomicInteger();
+
+        void addEndpoint(ServiceConfig config) {
+            UnaryEndpoint endpoint = config.service().as(UnaryEndpoint.class);
+            String path = endpoint == null ? null : endpoint.findStreamPath();
+            if (endpoint != null && path != null) {
+                endpointByPath.put(AsciiString.of(path), endpoint);
+            }
+        }
+
+        @Override
+        public @Nullable UnaryEndpoint findEndpoint(CharSequence path) {
+            return endpointByPath.get(AsciiString.of(path));
+        }
+
+        @Override
+        public boolean tryStartCall(Channel channel) {
+            // Counted first, so that a drain which begins meanwhile waits for the call.
+            callCount.incrementAndGet();
+            if (mustEndConnection(channel)) {
+                finishCall();
+                return false;
+            }
+            return true;
+        }
+
+        @Override
+        public void finishCall() {
+            callCount.decrementAndGet();
+            stopServerIfDrained();
+        }
+
+        void stopServerIfDrained() {
+            if (draining && callCount.get() == 0) {
+                var _ = server.stop();
+            }
+        }
+
+        @Override
+        public Executor getBlockingExecutor() {
+            return server.config().blockingTaskExecutor();
+        }
+    }
 
     /** Starts listening on {@code address}. {@code routeBinder} adds the routes, and may schedule on the event loops. */
     public ClientPort(
@@ -77,6 +132,7 @@ public final class ClientPort implements AutoCloseable {
             }
             routeBinder.accept(builder, eventLoops);
             server = builder.build();
+            server.serviceConfigs().forEach(streamCalls::addEndpoint);
             server.start().join();
         } catch (RuntimeException e) {
             var _ = eventLoops.shutdownGracefully();
@@ -114,16 +170,22 @@ public final class ClientPort implements AutoCloseable {
                     ConnectionAge.registerConnection(pipeline.channel(), maxConnectionAge);
                     listeners.add(pipeline.channel().parent());
                     SendDelay.registerConnection(pipeline);
+                    StreamDispatcher.registerConnection(pipeline, streamCalls);
                     UnsentResponses.registerConnection(pipeline.channel(), responseBudget);
                 })
                 .decorator((delegate, context, request) -> {
-                    UnsentResponses.reserveCall(context);
-                    if (draining || ConnectionAge.isExpired(context)) {
+                    Exchange exchange = new ArmeriaExchange(context);
+                    UnsentResponses.reserveCall(exchange);
+                    if (mustEndConnection(exchange.getChannel())) {
                         // Once the server is stopping, the end of this duration aborts the calls in progress.
                         var _ = context.initiateConnectionShutdown(ABORT_TIMEOUT);
                     }
                     return delegate.serve(context, request);
                 });
+    }
+
+    private boolean mustEndConnection(Channel channel) {
+        return draining || ConnectionAge.isExpired(channel);
     }
 
     public int getPort() {
@@ -140,8 +202,10 @@ public final class ClientPort implements AutoCloseable {
         // Armeria alone accepts connections until traffic stops, and aborts the calls in progress if it never does.
         listeners.close().awaitUninterruptibly();
         draining = true;
+        streamCalls.stopServerIfDrained();
+        boolean isDrained = connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
         var _ = server.stop();
-        if (!connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis())) {
+        if (!isDrained) {
             workStopper.run();
             connections.newCloseFuture().awaitUninterruptibly(LAST_RESPONSE_TIMEOUT.toMillis());
             var _ = connections.close();

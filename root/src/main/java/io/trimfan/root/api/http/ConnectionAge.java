@@ -1,9 +1,5 @@
 package io.trimfan.root.api.http;
 
-import static java.util.Objects.requireNonNull;
-
-import com.linecorp.armeria.common.logging.RequestLogProperty;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
@@ -27,9 +23,7 @@ final class ConnectionAge {
         channel.attr(EXPIRY_NANOS).set(System.nanoTime() + ageNanos);
     }
 
-    static boolean isExpired(ServiceRequestContext context) {
-        Channel channel = requireNonNull(
-                context.log().ensureAvailable(RequestLogProperty.SESSION).channel());
+    static boolean isExpired(Channel channel) {
         return System.nanoTime() - channel.attr(EXPIRY_NANOS).get() > 0;
     }
 }

@@ -1,11 +1,8 @@
 package io.trimfan.root.api.http;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.linecorp.armeria.common.logging.RequestLogProperty;
-import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.CompletableFuture;
@@ -24,14 +21,11 @@ final class PipelineOrder {
      * Appends a call, which completes {@code submitted} once it has reached the store's queue or has failed. Returns a future
      * that completes when all earlier calls have. The caller must continue asynchronously, or a long pipeline becomes a deep recursion.
      */
-    static CompletableFuture<?> appendCall(ServiceRequestContext context, CompletableFuture<?> submitted) {
-        if (context.sessionProtocol().isMultiplex()) {
+    static CompletableFuture<?> appendCall(Exchange exchange, CompletableFuture<?> submitted) {
+        if (exchange.isMultiplexed()) {
             return completedFuture(true);
         }
-        Attribute<CompletableFuture<?>> attribute = requireNonNull(context.log()
-                        .ensureAvailable(RequestLogProperty.SESSION)
-                        .channel())
-                .attr(SUBMITTED);
+        Attribute<CompletableFuture<?>> attribute = exchange.getChannel().attr(SUBMITTED);
         CompletableFuture<?> earlier = requireNonNullElse(attribute.get(), completedFuture(true));
         attribute.set(CompletableFuture.allOf(earlier, submitted));
         return earlier;

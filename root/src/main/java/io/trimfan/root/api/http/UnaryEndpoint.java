@@ -6,7 +6,6 @@ import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestHeaders;
-import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServiceOptions;
@@ -15,7 +14,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import io.netty.channel.Channel;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.node.Role;
@@ -24,6 +22,8 @@ import io.trimfan.root.api.call.Admission;
 import io.trimfan.root.api.call.ApiCodec;
 import io.trimfan.root.api.call.ApiError;
 import io.trimfan.root.api.call.ApiMethod;
+import io.trimfan.root.api.call.EncodedResponse;
+import io.trimfan.root.api.grpc.GrpcCodec;
 import io.trimfan.root.status.TrafficWindow;
 import java.time.Duration;
 import java.util.Map;
@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one method over one protocol: authorizes, admits, buffers the body, executes, and records metrics.
@@ -106,19 +107,38 @@ public final class UnaryEndpoint implements HttpService {
 
     @Override
     public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-        BodyReader reader = new BodyReader(request, context.eventLoop().withoutContext(), byteBudget);
-        ApiError refusal = authorizer.findRefusal(request.headers(), method.role());
-        return switch (refusal != null ? refusal : method.handler().admitCall(context, codec)) {
+        return HttpResponse.of(serveCall(new ArmeriaExchange(context)).thenApply(EncodedResponse::toHttpResponse));
+    }
+
+    /** Returns the path on which a {@link StreamDispatcher} may serve this endpoint, or null. Other calls are too rare to gain. */
+    @Nullable
+    String findStreamPath() {
+        return method.role() == Role.SCORE && codec.equals(GrpcCodec.INSTANCE) ? codec.getPath(method) : null;
+    }
+
+    /** Returns the response, which reports any failure. */
+    CompletableFuture<EncodedResponse> serveCall(Exchange exchange) {
+        BodyReader reader = new BodyReader(exchange, byteBudget);
+        return switch (admitCall(exchange)) {
             case ApiError error -> {
                 reader.discardBody();
-                yield reportError(error);
+                yield CompletableFuture.completedFuture(reportError(error));
             }
-            case Admission.Admitted call -> HttpResponse.of(executeCall(context, reader, call));
+            case Admission.Admitted call -> executeCall(exchange, reader, call);
         };
     }
 
-    private CompletableFuture<HttpResponse> executeCall(
-            ServiceRequestContext context, BodyReader reader, Admission.Admitted call) {
+    private Admission admitCall(Exchange exchange) {
+        try {
+            ApiError refusal = authorizer.findRefusal(exchange.getHeaders(), method.role());
+            return refusal != null ? refusal : method.handler().admitCall(exchange, codec);
+        } catch (RuntimeException e) {
+            return ApiError.of(e);
+        }
+    }
+
+    private CompletableFuture<EncodedResponse> executeCall(
+            Exchange exchange, BodyReader reader, Admission.Admitted call) {
         long startNanos = System.nanoTime();
 
         CompletableFuture<Boolean> submitted = new CompletableFuture<>();
@@ -126,22 +146,22 @@ public final class UnaryEndpoint implements HttpService {
         if (method.role() == Role.WRITE) {
             // A separate task, so that a close or a reset that follows the request in the socket has been read.
             received = received.thenCombineAsync(
-                    PipelineOrder.appendCall(context, submitted),
+                    PipelineOrder.appendCall(exchange, submitted),
                     (body, _) -> {
-                        checkClientWaiting(context);
+                        checkClientWaiting(exchange);
                         return body;
                     },
-                    context.eventLoop().withoutContext());
+                    exchange.getChannel().eventLoop());
         }
-        return received.thenCompose(body -> handleBody(context, reader, body, plainBody -> {
+        return received.thenCompose(body -> handleBody(exchange, reader, body, plainBody -> {
                     CompletableFuture<Admission.Response> response =
                             call.bodyHandler().apply(plainBody);
                     submitted.complete(true);
                     return response;
                 }))
                 .thenApply(response -> {
-                    HttpResponse encoded =
-                            codec.toResponse(UnsentResponses.reserveContent(context, response.content()));
+                    EncodedResponse encoded =
+                            codec.toResponse(UnsentResponses.reserveContent(exchange, response.content()));
                     response.successRecorder().run();
                     return encoded;
                 })
@@ -158,21 +178,19 @@ public final class UnaryEndpoint implements HttpService {
     }
 
     /** After a pause of this root, the client may have repeated its change elsewhere and made later ones, which this would undo. */
-    private static void checkClientWaiting(ServiceRequestContext context) {
-        Channel channel = requireNonNull(
-                context.log().ensureAvailable(RequestLogProperty.SESSION).channel());
-        if (!channel.isActive() || context.isCancelled()) {
+    private static void checkClientWaiting(Exchange exchange) {
+        if (!exchange.getChannel().isActive() || exchange.isCancelled()) {
             throw new TrimfanException(
                     Code.DEADLINE_EXCEEDED, "the client has abandoned the call, so nothing was written");
         }
     }
 
     private CompletableFuture<Admission.Response> handleBody(
-            ServiceRequestContext context,
+            Exchange exchange,
             BodyReader reader,
             byte[] body,
             Function<byte[], CompletableFuture<Admission.Response>> bodyHandler) {
-        RequestHeaders headers = context.request().headers();
+        RequestHeaders headers = exchange.getHeaders();
         boolean compressed = codec.isCompressed(headers, body);
         if (!compressed && body.length <= MAX_EVENT_LOOP_BODY_BYTES) {
             return bodyHandler.apply(body);
@@ -184,7 +202,7 @@ public final class UnaryEndpoint implements HttpService {
                         decoders);
     }
 
-    private HttpResponse reportError(ApiError error) {
+    private EncodedResponse reportError(ApiError error) {
         errorCounters.computeIfAbsent(error.code(), errorCounterFactory).increment();
         traffic.recordFailure(methodName, error.code());
         return codec.encodeError(error);

@@ -1,9 +1,6 @@
 package io.trimfan.root.api.http;
 
-import static java.util.Objects.requireNonNull;
-
 import com.linecorp.armeria.common.HttpData;
-import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,20 +30,24 @@ public final class UnsentResponses {
         channel.closeFuture().addListener(_ -> reservation.close());
     }
 
-    static void reserveCall(ServiceRequestContext context) {
-        if (!tryReserve(context, CALL_BYTES)) {
-            abortConnection(getChannel(context));
+    static void reserveCall(Exchange exchange) {
+        if (!tryReserve(exchange, CALL_BYTES)) {
+            abortConnection(exchange.getChannel());
         }
     }
 
     /** Returns {@code content}, or else releases it and throws. */
     public static HttpData reserveContent(ServiceRequestContext context, HttpData content) {
+        return reserveContent(new ArmeriaExchange(context), content);
+    }
+
+    static HttpData reserveContent(Exchange exchange, HttpData content) {
         int byteCount = content.length();
-        if (tryReserve(context, byteCount)) {
+        if (tryReserve(exchange, byteCount)) {
             return content;
         }
         content.close();
-        long capacity = getChannel(context).attr(ACCOUNT).get().capacity;
+        long capacity = exchange.getChannel().attr(ACCOUNT).get().capacity;
         throw new TrimfanException(
                 byteCount > capacity - CALL_BYTES ? Code.TOO_LARGE : Code.RESOURCE_EXHAUSTED,
                 "the response of %d bytes does not fit in the limit of %d bytes for responses that clients have not read",
@@ -54,18 +55,13 @@ public final class UnsentResponses {
                 capacity);
     }
 
-    private static boolean tryReserve(ServiceRequestContext context, int byteCount) {
-        Reservation reservation = getChannel(context).attr(ACCOUNT).get().reservation;
+    private static boolean tryReserve(Exchange exchange, int byteCount) {
+        Reservation reservation = exchange.getChannel().attr(ACCOUNT).get().reservation;
         boolean reserved = reservation.tryAdd(byteCount);
         if (reserved) {
-            var _ = context.log().whenComplete().thenRun(() -> reservation.subtract(byteCount));
+            var _ = exchange.getCompletion().thenRun(() -> reservation.subtract(byteCount));
         }
         return reserved;
-    }
-
-    private static Channel getChannel(ServiceRequestContext context) {
-        return requireNonNull(
-                context.log().ensureAvailable(RequestLogProperty.SESSION).channel());
     }
 
     // Channel.close() would pass through the HTTP/2 and TLS handlers, which wait for the unsent bytes.

@@ -110,7 +110,7 @@ class ApiCodecTest {
                 .isTrue();
         assertThat(ScoreRequest.getDescriptor().getFields())
                 .as("fields that ScoreProtobufReader knows")
-                .hasSize(9);
+                .hasSize(10);
     }
 
     @Test
