@@ -48,6 +48,14 @@ tests:
         values: 0+100000x10
       - series: trimfan_leaf_received_bytes_total{instance="p0-0"}
         values: 0+109000x10
+      - series: trimfan_root_index_age_seconds{instance="r0"}
+        values: 9+0x10
+      - series: trimfan_publisher_active{instance="publisher-1"}
+        values: 1+0x10
+      - series: trimfan_publisher_proof_age_seconds{instance="publisher-1"}
+        values: 1+0x10
+      - series: trimfan_publisher_proof_age_seconds{instance="publisher-2"}
+        values: 9+0x10
     promql_expr_test:
       - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
@@ -100,11 +108,19 @@ tests:
         values: 0+100000x10
       - series: trimfan_leaf_received_bytes_total{instance="p0-0"}
         values: 0+111000x10
+      - series: trimfan_root_index_age_seconds{instance="r0"}
+        values: 11+0x10
+      - series: trimfan_publisher_active{instance="publisher-1"}
+        values: 1+0x10
+      - series: trimfan_publisher_proof_age_seconds{instance="publisher-1"}
+        values: 1+0x10
+      - series: trimfan_publisher_proof_age_seconds{instance="publisher-2"}
+        values: 11+0x10
     promql_expr_test:
       - expr: count(group by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
         exp_samples:
-          - {labels: '{}', value: 16}
+          - {labels: '{}', value: 18}
 
   # When the last root stops, its series end.
   - interval: 1m

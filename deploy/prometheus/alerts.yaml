@@ -133,6 +133,23 @@ groups:
         annotations:
           summary: A root cannot prove that it learns of every feature change, so its cached rows expire.
 
+      # Without publishers the age is 0. From 29 s, every request fetches all of its rows.
+      - alert: TrimfanIndexOutdated
+        expr: max(trimfan_root_index_age_seconds) > 10
+        labels: {severity: critical}
+        annotations:
+          summary: A root's index of resident rows has had no proof from a publisher for over 10 seconds.
+
+      # Counts the publishers with a whole and recent table, in a cluster that has had any within a day.
+      - alert: TrimfanPublisherLostRedundancy
+        expr: >-
+          (count(trimfan_publisher_proof_age_seconds < 10) or vector(0)) < 2
+          and on () count(last_over_time(trimfan_publisher_active[1d])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Fewer than two publishers have a current table, so the next failure makes every leaf load its rows again.
+
       - alert: TrimfanOverload
         expr: sum(rate(trimfan_root_refused_requests_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001
         for: 2m

@@ -198,6 +198,8 @@ class ClientsTest {
                 .filteredOn(name -> !name.matches("trimfan_leaf_(unseen|sampled)_strings_total"))
                 // Only a model with several outputs has this one. OnnxServingTest checks it.
                 .filteredOn(name -> !name.equals("trimfan_root_sampled_output_scores_total"))
+                // This cluster has no publisher. FailoverTest checks these.
+                .filteredOn(name -> !name.matches("trimfan_publisher_(active|proof_age_seconds)"))
                 .isNotEmpty()
                 .allMatch(name -> metrics.contains("# TYPE " + name + " "));
     }
