@@ -1,5 +1,6 @@
 package io.trimfan.resident.index;
 
+import java.util.concurrent.locks.ReadWriteLock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
@@ -14,7 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.StampedLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,9 @@ public final class ResidentIndex {
     /** Bounds how long a lookup waits for the stream. */
     private static final int ENTRIES_PER_LOCK = 256;
 
-    private final StampedLock lock = new StampedLock();
+    /** Fair, because the stream would otherwise take it again before a waiting lookup has woken, for as long as a batch lasts. */
+    private final ReadWriteLock lock = new ReentrantReadWriteLock(true);
+
     private final int maxOrdinalCount;
     private final IndexEntries entries;
     private final OrdinalMap ordinalById;
@@ -71,20 +74,20 @@ public final class ResidentIndex {
 
     public void applyBlock(IndexBlock block) {
         for (int start = 0; start < block.ordinals().length; start += ENTRIES_PER_LOCK) {
-            long stamp = lock.writeLock();
+            lock.writeLock().lock();
             try {
                 for (int index = start; index < Math.min(start + ENTRIES_PER_LOCK, block.ordinals().length); index++) {
                     applyEntry(block, index);
                 }
             } finally {
-                lock.unlockWrite(stamp);
+                lock.writeLock().unlock();
             }
         }
     }
 
     /** Records that each shard's rows were current at its time in {@code shardNanos}, or later. It may precede an earlier call's. */
     public void applyProofs(long[] shardNanos) {
-        long stamp = lock.writeLock();
+        lock.writeLock().lock();
         try {
             long oldestNanos = findOldestNanos(shardNanos);
             long previousNanos = isLoaded() ? findOldestNanos(provenNanos) : forgottenWriteNanos;
@@ -97,13 +100,13 @@ public final class ResidentIndex {
             }
             forgetWrites(oldestNanos - WRITE_RETENTION_NANOS);
         } finally {
-            lock.unlockWrite(stamp);
+            lock.writeLock().unlock();
         }
     }
 
     /** Withholds the rows of {@code ids}, which this root has changed, until the index is proven to have that change. */
     public void recordWrites(long[] ids, long nowNanos) {
-        long stamp = lock.writeLock();
+        lock.writeLock().lock();
         try {
             // Concurrent callers may arrive out of order.
             Map.Entry<Long, Long> latest = writeNanosById.lastEntry();
@@ -114,16 +117,16 @@ public final class ResidentIndex {
             }
             forgetWrites(nowNanos - MAX_AGE_NANOS);
         } finally {
-            lock.unlockWrite(stamp);
+            lock.writeLock().unlock();
         }
     }
 
     /** Returns the rows of {@code ids} that are current, and that have every candidate feature of {@code signatures}. */
     public ResidentRows lookUpRows(long[] ids, List<Signature> signatures, long nowNanos) {
-        if (!isLoaded() || ids.length > ResidentFormat.MAX_ROW_COUNT) {
+        if (!hasUsableProof(nowNanos) || ids.length > ResidentFormat.MAX_ROW_COUNT) {
             return ResidentRows.NONE;
         }
-        long stamp = lock.readLock();
+        lock.readLock().lock();
         try {
             // Each of the two steps overlaps its cache misses. See journal/root-request-path.md.
             int[] ordinals = ordinalById.guessOrdinals(ids);
@@ -131,8 +134,18 @@ public final class ResidentIndex {
             dropStaleShards(ids, ordinals, nowNanos);
             return readRows(ids, ordinals, signatures, nowNanos);
         } finally {
-            lock.unlockRead(stamp);
+            lock.readLock().unlock();
         }
+    }
+
+    /** Whether any shard's proof is recent enough for its rows to be used. Only {@link #applyProofs} can make that true. */
+    public boolean hasUsableProof(long nowNanos) {
+        for (long nanos : provenNanos) {
+            if (nowNanos - nanos < MAX_AGE_NANOS) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a whole batch has been applied. */

@@ -65,16 +65,16 @@ public final class IndexUpdater implements IndexListener {
 
     @Override
     public void onEntries(IndexBlock block, int lastBatch) {
-        Entries entries = new Entries(block, lastBatch);
-        if (proofs.isEmpty()) {
-            // No request reads the index before its first proof.
-            applyEntries(entries);
+        pendingBlocks.add(new Entries(block, lastBatch));
+        if (delayedSteps.isEmpty() && !index.hasUsableProof(scheduler.getNanoTime())) {
+            // No request reads the index, and the collector would have to copy entries that wait.
+            pendingBlocks.forEach(this::applyEntries);
+            pendingBlocks.clear();
             return;
         }
-        pendingBlocks.add(entries);
         batchEntryCount += block.ordinals().length;
         if (batchEntryCount > MAX_PENDING_ENTRY_COUNT) {
-            applyPendingBlocks(new long[] {scheduler.getNanoTime() - EXPIRED_PROOF_NANOS});
+            lowerEarlierProofs(new long[] {scheduler.getNanoTime() - EXPIRED_PROOF_NANOS});
         }
     }
 
@@ -82,7 +82,10 @@ public final class IndexUpdater implements IndexListener {
     public void onBatchEnd(long[] provenNanos, StreamPosition position) {
         runDelayed(() -> batches.startBatch(position));
         long[] batchProofs = provenNanos.clone();
-        applyPendingBlocks(batchProofs);
+        lowerEarlierProofs(batchProofs);
+        List<Entries> blocks = List.copyOf(pendingBlocks);
+        pendingBlocks.clear();
+        runDelayed(() -> blocks.forEach(this::applyEntries));
         batchEntryCount = 0;
         proofs.add(batchProofs);
         runDelayed(() -> {
@@ -94,8 +97,8 @@ public final class IndexUpdater implements IndexListener {
         });
     }
 
-    /** First lowers the earlier proofs to {@code provenNanos}, so that they do not cover older rows. */
-    private void applyPendingBlocks(long[] provenNanos) {
+    /** Lowers the earlier proofs to {@code provenNanos}, so that they do not cover older rows. */
+    private void lowerEarlierProofs(long[] provenNanos) {
         boolean isLowered = false;
         for (long[] earlier : proofs) {
             isLowered |= lowerProofs(earlier, provenNanos);
@@ -103,9 +106,6 @@ public final class IndexUpdater implements IndexListener {
         if (isLowered && index.isLoaded()) {
             index.applyProofs(proofs.getFirst());
         }
-        List<Entries> blocks = List.copyOf(pendingBlocks);
-        pendingBlocks.clear();
-        runDelayed(() -> blocks.forEach(this::applyEntries));
     }
 
     private void applyEntries(Entries entries) {

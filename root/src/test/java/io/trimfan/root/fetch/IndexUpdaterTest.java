@@ -71,6 +71,20 @@ class IndexUpdaterTest {
         assertThat(getRevisionAt(3400)).isEqualTo(3);
     }
 
+    @Test
+    void entriesOfAnOutdatedIndexDoNotWaitAndAreNotUsedBeforeTheDelay() {
+        scheduler.advanceToMillis(40_000);
+        updater.onEntries(createBlock(3), 1);
+        updater.onEntries(new IndexBlock(new int[] {3}, new long[1], new long[1], new RowShape[1], new int[1], new long[1]), 1);
+        assertThat(index.getRowCount()).isZero();
+
+        updater.onEntries(createBlock(4), 1);
+        endBatch(39_900);
+
+        assertThat(getRevisionAt(40_399)).isEqualTo(NOT_RESIDENT);
+        assertThat(getRevisionAt(40_400)).isEqualTo(4);
+    }
+
     private void endBatch(long provenMillis) {
         updater.onBatchEnd(new long[] {MILLISECONDS.toNanos(provenMillis)}, StreamPosition.NONE);
     }
