@@ -53,7 +53,9 @@ final class FailoverTest {
     @Test
     void onlyOnePublisherReadsTheStoreAndAllServe() {
         assertThat(cluster.store.fetchedRowCount).isEqualTo(ENTITY_COUNT);
-        assertThat(cluster.publishers).filteredOn(publisher -> publisher.readMeter("active") == 1).hasSize(1);
+        assertThat(cluster.publishers)
+                .filteredOn(publisher -> publisher.readMeter("active") == 1)
+                .hasSize(1);
         assertThat(cluster.publishers).allMatch(publisher -> publisher.readMeter("proof.age.seconds") < 1);
         assertThat(cluster.publishers).allMatch(publisher -> publisher.readMeter("subscriptions") > 0);
         assertThat(cluster.getActivePublisher().readMeter("subscriptions")).isLessThan(12);

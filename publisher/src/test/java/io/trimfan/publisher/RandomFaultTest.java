@@ -70,6 +70,8 @@ final class RandomFaultTest {
         cluster.startPublishers();
         cluster.addIndex();
         cluster.addTable(CLICKS, SHARES);
+        // Shares its blocks with the first table.
+        cluster.addTable(EMBEDDING, TAGS, QUALITY);
         for (int count = 0; count < FAULT_COUNT; count++) {
             cluster.network.runForMillis(random.nextInt(random.nextBoolean() ? 500 : 4_000));
             actionBeforeFault.run();

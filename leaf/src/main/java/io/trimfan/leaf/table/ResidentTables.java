@@ -181,8 +181,14 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         if (isLoad) {
             budget.startGracePeriod(scheduler.getNanoTime());
         }
-        onChange();
-        scheduler.schedule(STALL_NANOS, this::updateTables);
+        if (isLoad || !state.positions().isEmpty()) {
+            onChange();
+        }
+        scheduler.schedule(STALL_NANOS, () -> {
+            if (isStalled(table, scheduler.getNanoTime())) {
+                updateTables();
+            }
+        });
     }
 
     @Override
@@ -300,12 +306,16 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private List<TablePosition> listReportedPositions(long nowNanos) {
         List<StreamedTable> loadedTables =
                 tables.stream().filter(StreamedTable::isLoaded).toList();
-        if (loadedTables.stream().anyMatch(table -> nowNanos - table.getBatchEndNanos() >= STALL_NANOS)) {
+        if (loadedTables.stream().anyMatch(table -> isStalled(table, nowNanos))) {
             reportEndNanos = nowNanos + REPORT_NANOS;
         }
         return nowNanos - reportEndNanos >= 0
                 ? List.of()
                 : loadedTables.stream().map(StreamedTable::getPosition).toList();
+    }
+
+    private static boolean isStalled(StreamedTable table, long nowNanos) {
+        return nowNanos - table.getBatchEndNanos() >= STALL_NANOS;
     }
 
     private void publishState(long nowNanos) {

@@ -33,12 +33,14 @@ final class PassSender implements FrameSink, SubscriptionSender {
     private final Link link;
     private final RowTable table;
     private final SubscriptionRequest request;
+    private final SharedBlocks sharedBlocks;
     private final int maxBlockOrdinalCount;
     private final Counter sentBytes;
     private final Runnable closeListener;
     private final BlockEncoder encoder;
     private final BitSet forkedOrdinals;
     private final WireWriter frame = new WireWriter();
+    private FrameSink rowSink = this;
     private Position position;
 
     /** Null between passes. */
@@ -56,6 +58,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
             Link link,
             RowTable table,
             SubscriptionRequest request,
+            SharedBlocks sharedBlocks,
             int maxBlockOrdinalCount,
             Counter sentBytes,
             Runnable closeListener) {
@@ -64,6 +67,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
         this.link = link;
         this.table = table;
         this.request = request;
+        this.sharedBlocks = sharedBlocks;
         this.sentBytes = sentBytes;
         position = request.position();
         forkedOrdinals = request.forkedOrdinals();
@@ -71,7 +75,8 @@ final class PassSender implements FrameSink, SubscriptionSender {
         byteLimit = request.byteLimit();
         encoder = switch (request.content()) {
             case INDEX -> new IndexEncoder(table, this);
-            case ROWS -> new TableEncoder(table, request.features(), this);
+            case ROWS ->
+                new TableEncoder(table, request.features(), (kind, content) -> rowSink.sendFrame(kind, content));
             case REPLICA -> new ReplicaEncoder(table, this);
         };
     }
@@ -165,8 +170,33 @@ final class PassSender implements FrameSink, SubscriptionSender {
         // table has.
         boolean mayLackSources = isRepairing || table.getBatch() < request.lastBatch();
         int knownBatch = mayLackSources && request.content() == Content.ROWS ? 0 : position.baseBatch();
-        encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
         long maxBytes = Math.min(MAX_BLOCK_BYTES, byteLimit - blockBytes);
+        // No source of a copy in the latest batch has been reused yet, so its blocks suit every table at that position.
+        boolean isShared = request.content() == Content.ROWS
+                && knownBatch > 0
+                && forkedOrdinals.isEmpty()
+                && position.isLive()
+                && position.passBatch() == table.getBatch()
+                && maxBytes == MAX_BLOCK_BYTES;
+        int ordinal = isShared
+                ? sharedBlocks.sendBlock(
+                        request.epochId(), position, this, sink -> encodeBlock(knownBatch, maxBytes, sink))
+                : encodeBlock(knownBatch, maxBytes, this);
+        Progress progress;
+        if (ordinal == BatchIndex.NONE) {
+            progress = endPass();
+        } else {
+            position = new Position(position.baseBatch(), position.passBatch(), ordinal);
+            progress = new Progress(position, false, false, NO_PROOFS);
+        }
+        progress.writeTo(frame);
+        sendFrame(FrameKind.PROGRESS, frame);
+    }
+
+    /** Returns the ordinal that follows the block. {@code sink} gets a table's frames. */
+    private int encodeBlock(int knownBatch, long maxBytes, FrameSink sink) {
+        rowSink = sink;
+        encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
         int ordinal = findNextOrdinal(position.nextOrdinal());
         for (int count = 0;
                 ordinal != BatchIndex.NONE && count < maxBlockOrdinalCount && encoder.getSize() < maxBytes;
@@ -178,15 +208,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
             ordinal = findNextOrdinal(ordinal + 1);
         }
         encoder.sendBlock();
-        Progress progress;
-        if (ordinal == BatchIndex.NONE) {
-            progress = endPass();
-        } else {
-            position = new Position(position.baseBatch(), position.passBatch(), ordinal);
-            progress = new Progress(position, false, false, NO_PROOFS);
-        }
-        progress.writeTo(frame);
-        sendFrame(FrameKind.PROGRESS, frame);
+        return ordinal;
     }
 
     /** A pass that another connection began has no proofs here, and may have skipped forked ordinals, so another one follows. */

@@ -1,7 +1,9 @@
 package io.trimfan.publisher.serving;
 
+import com.google.common.collect.MapMaker;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Credentials;
 import io.trimfan.publisher.table.RowTable;
 import io.trimfan.stream.serving.SessionServer;
@@ -12,6 +14,7 @@ import io.trimfan.stream.wire.ReportListener;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.Link;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves a table to subscribers, each on the thread of its link. Thread-safe. */
@@ -22,6 +25,10 @@ public final class StreamServer extends SessionServer {
     private final AtomicInteger subscriptionCount = new AtomicInteger();
     private final ReportListener reportListener;
     private final LoadTracker tracker = new LoadTracker();
+
+    /** An entry ends with the last of its subscriptions. */
+    private final Map<Signature, SharedBlocks> blocksByFeatures =
+            new MapMaker().weakValues().makeMap();
 
     public StreamServer(
             RowTable table,
@@ -51,7 +58,13 @@ public final class StreamServer extends SessionServer {
                 "content",
                 request.content().name().toLowerCase(Locale.ROOT));
         return new PassSender(
-                link, table, request, maxBlockOrdinalCount, sentBytes, subscriptionCount::decrementAndGet);
+                link,
+                table,
+                request,
+                blocksByFeatures.computeIfAbsent(request.features(), _ -> new SharedBlocks()),
+                maxBlockOrdinalCount,
+                sentBytes,
+                subscriptionCount::decrementAndGet);
     }
 
     @Override

@@ -75,7 +75,8 @@ class IndexUpdaterTest {
     void entriesOfAnOutdatedIndexDoNotWaitAndAreNotUsedBeforeTheDelay() {
         scheduler.advanceToMillis(40_000);
         updater.onEntries(createBlock(3), 1);
-        updater.onEntries(new IndexBlock(new int[] {3}, new long[1], new long[1], new RowShape[1], new int[1], new long[1]), 1);
+        updater.onEntries(
+                new IndexBlock(new int[] {3}, new long[1], new long[1], new RowShape[1], new int[1], new long[1]), 1);
         assertThat(index.getRowCount()).isZero();
 
         updater.onEntries(createBlock(4), 1);
@@ -92,7 +93,7 @@ class IndexUpdaterTest {
     private long getRevisionAt(long millis) {
         scheduler.advanceToMillis(millis);
         ResidentRows rows = index.lookUpRows(new long[] {ID}, List.of(), scheduler.getNanoTime());
-        return rows.addOtherRows(FetchedRows.ofFailure(rows.listOtherIds())).getRevision(0);
+        return rows.getResidentCount() == 0 ? NOT_RESIDENT : rows.addOtherRows(FetchedRows.ofFailure(rows.listOtherIds())).getRevision(0);
     }
 
     private static IndexBlock createBlock(int revision) {

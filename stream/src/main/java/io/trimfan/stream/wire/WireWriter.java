@@ -78,6 +78,12 @@ public final class WireWriter {
         return this;
     }
 
+    /** Appends {@code length} bytes of {@code section} without a length. */
+    @CanIgnoreReturnValue
+    public WireWriter copyFields(WireWriter section, int offset, int length) {
+        return appendBytes(section.bytes, offset, length);
+    }
+
     @CanIgnoreReturnValue
     public WireWriter writeJson(Object value) {
         return writeBytes(Json.toBytes(value));
