@@ -189,7 +189,7 @@ public final class ModelManager {
                 .toList();
         if (!signatures.equals(retainedSignatures)) {
             retainedSignatures = signatures;
-            tableLoader.retainSignatures(signatures);
+            tableLoader.retainSignatures(signatures, activeModel != null);
         }
         tables = tableLoader.getState();
     }

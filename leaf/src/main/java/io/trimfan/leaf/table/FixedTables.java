@@ -17,7 +17,7 @@ public final class FixedTables implements TableLoader {
     }
 
     @Override
-    public void retainSignatures(List<Signature> signatures) {
+    public void retainSignatures(List<Signature> signatures, boolean isServing) {
         state = new TableState(
                 tablesBySignature,
                 signatures.stream().map(Signature::getId).collect(Collectors.toSet()),

@@ -101,6 +101,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private boolean hasPublishers;
     private boolean paused;
     private long reportEndNanos;
+    private long minLoadNanos;
     private boolean ticking;
     private volatile Runnable listener = () -> {};
     private volatile TableState state = TableState.EMPTY;
@@ -145,8 +146,9 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     }
 
     @Override
-    public void retainSignatures(List<Signature> signatures) {
+    public void retainSignatures(List<Signature> signatures, boolean isServing) {
         scheduler.execute(() -> {
+            minLoadNanos = isServing ? MIN_LOAD_NANOS : 0;
             long nowNanos = scheduler.getNanoTime();
             if (versions.keySet()
                     .retainAll(signatures.stream().map(Signature::getId).toList())) {
@@ -211,7 +213,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         version.tables = new ArrayList<>(plan.tables());
         version.minSettleNanos = nowNanos;
         if (!plan.missingFeatures().getFeatures().isEmpty()) {
-            version.minSettleNanos += state.tablesBySignature().isEmpty() ? 0 : MIN_LOAD_NANOS;
+            version.minSettleNanos += minLoadNanos;
             tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this));
             version.tables.addFirst(tables.getLast());
         }
