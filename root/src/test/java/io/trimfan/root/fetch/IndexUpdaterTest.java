@@ -93,7 +93,9 @@ class IndexUpdaterTest {
     private long getRevisionAt(long millis) {
         scheduler.advanceToMillis(millis);
         ResidentRows rows = index.lookUpRows(new long[] {ID}, List.of(), scheduler.getNanoTime());
-        return rows.getResidentCount() == 0 ? NOT_RESIDENT : rows.addOtherRows(FetchedRows.ofFailure(rows.listOtherIds())).getRevision(0);
+        return rows.getResidentCount() == 0
+                ? NOT_RESIDENT
+                : rows.addOtherRows(FetchedRows.ofFailure(rows.listOtherIds())).getRevision(0);
     }
 
     private static IndexBlock createBlock(int revision) {

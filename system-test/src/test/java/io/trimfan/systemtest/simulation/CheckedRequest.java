@@ -198,12 +198,13 @@ final class CheckedRequest {
             coldStartRows.forEach(row -> values.putAll(row.values()));
         }
         values.putAll(
-                getStoredValues(Scope.USER, query.userId(), snapshot.user().getRevision(0)));
+                getStoredValues(Scope.USER, query.userId(), snapshot.user().getRevision(0), false));
+        Row row = snapshot.candidates().rows()[index];
         values.putAll(getStoredValues(
                 Scope.CANDIDATE,
                 query.candidateIds()[index],
-                snapshot.candidates().getRevision(index)));
-        Row row = snapshot.candidates().rows()[index];
+                snapshot.candidates().getRevision(index),
+                row != null && !row.getStaleGroups().isEmpty()));
         if (row != null
                 && cluster.store.hasFailedFetch
                 && snapshot.candidates().failedIndexes().get(index)) {
@@ -218,14 +219,15 @@ final class CheckedRequest {
         return values;
     }
 
-    private Map<String, FeatureValue> getStoredValues(Scope scope, long id, long revision) {
+    private Map<String, FeatureValue> getStoredValues(Scope scope, long id, long revision, boolean hasSkippedGroups) {
         if (revision == 0) {
             return Map.of();
         }
+        long ageNanos = hasSkippedGroups
+                ? cluster.store.getSkippingRowStalenessNanos(id, revision)
+                : cluster.store.getStalenessNanos(revision);
         SimulatedStore.Write write = cluster.store.getWrite(revision);
-        if (write.scope() != scope
-                || write.id() != id
-                || cluster.store.getStalenessNanos(revision) > SECONDS.toNanos(30)) {
+        if (write.scope() != scope || write.id() != id || ageNanos > SECONDS.toNanos(30)) {
             throw new AssertionError("revision %d is stale, or not one of %s %d".formatted(revision, scope, id));
         }
         return write.values();

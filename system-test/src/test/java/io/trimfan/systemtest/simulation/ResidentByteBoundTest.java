@@ -324,7 +324,6 @@ class ResidentByteBoundTest {
     }
 
     private void startCluster(Feature feature) {
-        cluster.hasRelays = false;
         fixture.startPublishers(feature::equals);
         // A hedge's answer would be counted for another leaf than the one that the request was first routed to.
         fixture.removeLatencyOutliers();

@@ -88,7 +88,6 @@ class ResidentScheduleTest {
             level = List.of(FaultLevel.values()).get(Math.floorMod(seed, 4));
             fixture = new ResidentFixture(seed, CANDIDATE_COUNT);
             cluster = fixture.cluster;
-            cluster.hasRelays = false;
             store = cluster.store;
             random = cluster.random;
             cluster.canaryMode = List.of(Canary.Mode.values()).get(Math.floorMod(seed, 3));

@@ -96,9 +96,6 @@ final class SimulatedCluster implements AutoCloseable {
 
     final List<ScoreResult> results = new ArrayList<>();
 
-    /** Applies to leaves started from now on. */
-    boolean hasRelays = true;
-
     long tableBytes = 64 << 20;
     /** Applies to roots started from now on. */
     boolean trimming = true;
@@ -161,12 +158,7 @@ final class SimulatedCluster implements AutoCloseable {
         TableMemory memory = new TableMemory(tableBytes);
         StreamBudget budget = new StreamBudget(process.getNanoTime());
         ResidentTables tables = new ResidentTables(
-                process,
-                createStream(process, hasRelays ? createRelay(process, meters) : null),
-                memory,
-                budget,
-                partition,
-                meters);
+                process, createStream(process, createRelay(process, meters)), memory, budget, partition, meters);
         ModelManager models = new ModelManager(
                 new LeafIdentity(SimulatedRegistry.CLUSTER_ID, partition, leafId),
                 process,

@@ -41,6 +41,10 @@ import java.util.random.RandomGenerator;
 /** A feature store with random latency and a change feed, which remembers every revision for the checker. */
 final class SimulatedStore implements RowSource {
     static final int ENTITY_COUNT = 24;
+
+    /** The feed names an expired row this much later. */
+    static final long EXPIRY_REPORT_MILLIS = 10_000;
+
     private static final long FULL_QUEUE_NANOS = 200_000_000;
 
     record Write(Scope scope, long id, long nanos, Map<String, FeatureValue> values, Row row) {}
@@ -223,7 +227,8 @@ final class SimulatedStore implements RowSource {
             if (expiryNanosByGroup.row(key).remove(layout.getGroup().name(), expiryNanos)) {
                 setLatestWrite(key, createWrite(key, layout.getGroup(), List.of(), Map.of()), true);
                 events.scheduleAfterMillis(
-                        10_000, () -> reportTransition(RowTransition.ofUnspecified(new EntityKey(key.scope, id))));
+                        EXPIRY_REPORT_MILLIS,
+                        () -> reportTransition(RowTransition.ofUnspecified(new EntityKey(key.scope, id))));
             }
         });
     }
@@ -338,6 +343,17 @@ final class SimulatedStore implements RowSource {
 
     Write getWrite(long revision) {
         return writes.get((int) revision - 1);
+    }
+
+    /**
+     * Returns for how long {@code revision} has been outdated in a cached row that has skipped a group's write. That has neither
+     * its values nor its TTL, so the group's expiry outdates only its revision, and counts from the feed's report.
+     */
+    long getSkippingRowStalenessNanos(long id, long revision) {
+        long nanos = getStalenessNanos(revision);
+        boolean hasExpired = getCandidateStates(id).stream()
+                .anyMatch(state -> state.isExpiry() && events.getNanoTime() - state.startNanos() == nanos);
+        return hasExpired ? nanos - MILLISECONDS.toNanos(EXPIRY_REPORT_MILLIS) : nanos;
     }
 
     /** Returns how long ago a later write replaced {@code revision}, or 0 if none has. */
