@@ -29,6 +29,7 @@ public enum Engine {
     DEFAULT,
     SCAN,
     INDEX,
+    MASK,
     TRAVERSAL,
     GATHER,
     BLEND,
@@ -43,7 +44,7 @@ public enum Engine {
         float[] scores = new float[Math.ceilDiv(rowCount, LANE_COUNT) * LANE_COUNT];
         return switch (this) {
             case DEFAULT -> createPayloadSession(model, CompiledModel.compile(model), scores);
-            case SCAN, INDEX, TRAVERSAL ->
+            case SCAN, INDEX, MASK, TRAVERSAL ->
                 createPayloadSession(
                         model, CompiledModel.compile((TreeEnsemble) model, TreeAlgorithm.valueOf(name())), scores);
             case GATHER ->

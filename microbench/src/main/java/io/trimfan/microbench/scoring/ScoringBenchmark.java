@@ -70,7 +70,7 @@ public class ScoringBenchmark {
     private void checkScores(Model scoredModel, List<Map<String, FeatureValue>> rows, float[] scores) {
         // The other engines sum every model in float32, and ONNX Runtime adds the base score last.
         float tolerance = switch (engine) {
-            case DEFAULT, SCAN, INDEX, TRAVERSAL -> 0;
+            case DEFAULT, SCAN, INDEX, MASK, TRAVERSAL -> 0;
             case GATHER, BLEND, ONNX_RUNTIME -> 1e-4f;
         };
         for (int row = 0; row < rows.size(); row++) {

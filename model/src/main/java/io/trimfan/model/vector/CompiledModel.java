@@ -157,13 +157,16 @@ public final class CompiledModel {
                 Variant variant = new Variant(() -> new ScanTreeScorer(ensemble, trees), warmUp);
                 // Fewer rows than that reach only a small part of a tree.
                 int minRowCount = trees.maxLeafCount / 2;
-                if (!WordLayout.supportsSignature(ensemble.getSignature())
-                        || !MaskTrees.supportsEnsemble(ensemble, trees)) {
+                if (!MaskTrees.replacesScan(ensemble, trees)) {
                     yield variant;
                 }
-                MaskTrees maskTrees = new MaskTrees(trees);
+                MaskTrees maskTrees = new MaskTrees(ensemble, trees);
                 yield variant.withWordScorer(
                         () -> new WordTreeScorer(ensemble, maskTrees), minRowCount, WarmUp.WORD_TREES);
+            }
+            case MASK -> {
+                MaskTrees trees = new MaskTrees(ensemble, new ScanTrees(ensemble));
+                yield new Variant(() -> new WordTreeScorer(ensemble, trees)::scoreAnyBatch, WarmUp.WORD_TREES);
             }
             case INDEX -> {
                 IndexTrees trees = new IndexTrees(ensemble);

@@ -56,29 +56,12 @@ final class IndexTrees {
 
     private static void collectCuts(TreeNode node, List<DoubleStream.Builder> cutsByInput) {
         if (node instanceof TreeNode.Split split) {
-            for (double cut : listCuts(split)) {
+            for (double cut : InputBins.listCuts(split)) {
                 cutsByInput.get(split.inputIndex()).add(cut);
             }
             collectCuts(split.left(), cutsByInput);
             collectCuts(split.right(), cutsByInput);
         }
-    }
-
-    /** Returns, in ascending order, each value after which the direction of {@code split} can change. NaN is first. */
-    private static double[] listCuts(TreeNode.Split split) {
-        return switch (split) {
-            case TreeNode.NumericSplit numeric -> new double[] {Double.NaN, numeric.threshold()};
-            case TreeNode.CategoricalSplit categorical -> {
-                // Truncation makes category 0 start above -1.
-                DoubleStream.Builder cuts = DoubleStream.builder().add(-1).add(Math.nextDown(categorical.minValue()));
-                for (double category : categorical.categories()) {
-                    cuts.add(Math.nextDown(category)).add(Math.nextDown(category + 1));
-                }
-                yield DoubleStream.concat(
-                                DoubleStream.of(Double.NaN), cuts.build().sorted())
-                        .toArray();
-            }
-        };
     }
 
     // Breadth-first, so that a move rarely reads the set that the previous move wrote.
@@ -107,9 +90,8 @@ final class IndexTrees {
         double firstValue = inputs[split.inputIndex()].canBeMissing() ? Double.NaN : Double.NEGATIVE_INFINITY;
         boolean newSetGoesLeft = !split.goesLeft(firstValue);
         int source = rowSet;
-        for (double cut : listCuts(split)) {
-            double nextValue = Double.isNaN(cut) ? Double.NEGATIVE_INFINITY : Math.nextUp(cut);
-            int target = split.goesLeft(nextValue) == newSetGoesLeft ? newSet : rowSet;
+        for (double cut : InputBins.listCuts(split)) {
+            int target = split.goesLeft(InputBins.getValueAbove(cut)) == newSetGoesLeft ? newSet : rowSet;
             if (target != source) {
                 int bin = inputBins.getBinAbove(cut);
                 moves.add(Math.multiplyExact(inputBins.getHighBitset(bin), BITSET_SIZE))

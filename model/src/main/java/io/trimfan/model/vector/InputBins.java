@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.model.tree.TreeNode;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
@@ -22,6 +23,28 @@ final class InputBins {
                 .toArray();
         this.firstBitset = firstBitset;
         lowBitCount = (Integer.SIZE - Integer.numberOfLeadingZeros(cutKeys.length)) / 2;
+    }
+
+    /** Returns, in ascending order, each value after which the direction of {@code split} can change. NaN is first. */
+    static double[] listCuts(TreeNode.Split split) {
+        return switch (split) {
+            case TreeNode.NumericSplit numeric -> new double[] {Double.NaN, numeric.threshold()};
+            case TreeNode.CategoricalSplit categorical -> {
+                // Truncation makes category 0 start above -1.
+                DoubleStream.Builder cuts = DoubleStream.builder().add(-1).add(Math.nextDown(categorical.minValue()));
+                for (double category : categorical.categories()) {
+                    cuts.add(Math.nextDown(category)).add(Math.nextDown(category + 1));
+                }
+                yield DoubleStream.concat(
+                                DoubleStream.of(Double.NaN), cuts.build().sorted())
+                        .toArray();
+            }
+        };
+    }
+
+    /** Returns the least value of the bin {@link #getBinAbove}. */
+    static double getValueAbove(double cut) {
+        return Double.isNaN(cut) ? Double.NEGATIVE_INFINITY : Math.nextUp(cut);
     }
 
     /** Returns an integer with the order of {@code value}, in which both zeros are equal and NaN is smallest. */

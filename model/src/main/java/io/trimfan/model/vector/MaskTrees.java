@@ -1,8 +1,10 @@
 package io.trimfan.model.vector;
 
 import static io.trimfan.core.NativeMemory.FLOAT;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 
 import io.trimfan.core.NativeMemory;
+import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.Precision;
@@ -12,17 +14,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * A float32 ensemble compiled for {@link WordTreeScorer}. Immutable.
+ * An ensemble of constant leaves compiled for {@link WordTreeScorer}. Immutable.
  *
  * <p>A row's candidates for its leaf are the bits of an int, from the lowest. Each split whose comparison holds clears the
  * leaves of its other child, in any order, and the first remaining leaf is the row's. A tree with too many leaves becomes several
  * <em>subtrees</em>. The splits above one are its <em>guards</em>, which send other rows to a last leaf of -0.0. Adding that
  * changes no sum.
+ *
+ * <p>A split that no word column can answer tests ranges of {@link BinnedInputs} instead.
  */
 final class MaskTrees {
-    /** {@link WordKernels#addTrees} selects a leaf's value from at most four vectors. */
+    /** {@link WordKernels#addLeaves} selects a leaf's value from at most four vectors. */
     static final int MAX_LEAF_COUNT = Math.min(Integer.SIZE, 4 * Species.INT_LANE_COUNT);
 
     static final int GUARD_LEAF = 1 << (MAX_LEAF_COUNT - 1);
@@ -38,16 +43,25 @@ final class MaskTrees {
         }
     }
 
-    /** Keeps only {@code keptLeaves} in the rows where {@code element + addend > bound}, with the element in an int's high bits. */
-    record RowSplit(int subtree, int inputIndex, int addend, int bound, int keptLeaves) {
+    /**
+     * Keeps only {@code keptLeaves} in the rows where {@code element + addend > bound}, with the element in an int's high bits.
+     *
+     * @param column the index of an input, or the number of inputs plus an index in {@link BinnedInputs}
+     */
+    private record RowSplit(int subtree, int column, int addend, int bound, int keptLeaves) {
         RowSplit withLeaves(int newSubtree, int newKeptLeaves) {
-            return new RowSplit(newSubtree, inputIndex, addend, bound, newKeptLeaves);
+            return new RowSplit(newSubtree, column, addend, bound, newKeptLeaves);
         }
 
         /** This rotation of the ints makes those up to the bound the highest ones. It requires a bound below the maximum. */
         RowSplit negateComparison() {
             int rotation = Integer.MAX_VALUE - bound;
-            return new RowSplit(subtree, inputIndex, addend + rotation, Integer.MAX_VALUE + rotation, keptLeaves);
+            return new RowSplit(subtree, column, addend + rotation, Integer.MAX_VALUE + rotation, keptLeaves);
+        }
+
+        /** In the order of {@link WordKernels#applySplits}. */
+        IntStream streamFields() {
+            return IntStream.of(column, addend, bound, keptLeaves);
         }
     }
 
@@ -57,10 +71,11 @@ final class MaskTrees {
     final RequestComparisons comparisons;
     final RequestSplit[] predicateSplits;
 
-    /** In the order of their subtrees. */
-    final List<RowSplit> rowSplits = new ArrayList<>();
+    final BinnedInputs binnedInputs;
 
-    final int[] rowSplitSubtrees;
+    // The row splits in the order of their subtrees: the fields of each, and its subtree.
+    final int[] splitFields;
+    final int[] splitSubtrees;
 
     /** The nullable inputs that row splits read. */
     final int[] nullableInputs;
@@ -70,23 +85,24 @@ final class MaskTrees {
 
     final int[] guardLeaves;
 
-    /** By subtree, {@link #MAX_LEAF_COUNT} floats. */
+    /** By subtree, {@link #MAX_LEAF_COUNT} values of the ensemble's precision. */
     final MemorySegment leafValues;
 
     private final NodeTable nodes;
+    private final List<RowSplit> rowSplits = new ArrayList<>();
     private final List<RequestSplit> requestSplits = new ArrayList<>();
     private final List<Subtree> subtrees = new ArrayList<>();
 
     private static final class Subtree {
-        final float[] values = new float[MAX_LEAF_COUNT];
+        final double[] values = new double[MAX_LEAF_COUNT];
         int leafCount;
         int leaves;
         int guardLeaf;
     }
 
-    /** Requires {@link #supportsEnsemble}. */
-    MaskTrees(ScanTrees source) {
+    MaskTrees(TreeEnsemble ensemble, ScanTrees source) {
         this.source = source;
+        binnedInputs = new BinnedInputs(ensemble, source.inputs);
         nodes = source.nodes;
         for (int tree = 0; tree < nodes.getTreeCount(); tree++) {
             addSubtrees(nodes.getRoot(tree), new ArrayList<>());
@@ -98,26 +114,28 @@ final class MaskTrees {
         comparisons = new RequestComparisons(
                 requestSplits.stream().filter(usesPredicate.negate()).toList(), source);
         requestSplits.clear();
-        rowSplitSubtrees = rowSplits.stream().mapToInt(RowSplit::subtree).toArray();
+        splitFields = rowSplits.stream().flatMapToInt(RowSplit::streamFields).toArray();
+        splitSubtrees = rowSplits.stream().mapToInt(RowSplit::subtree).toArray();
         nullableInputs = rowSplits.stream()
-                .map(RowSplit::inputIndex)
-                .filter(input -> source.inputs[input].nullable())
+                .map(RowSplit::column)
+                .filter(column -> column < source.inputs.length && source.inputs[column].nullable())
                 .distinct()
                 .sorted(Comparator.comparingInt(input -> source.featureIndexes[input]))
                 .mapToInt(Integer::intValue)
                 .toArray();
         allLeaves = subtrees.stream().mapToInt(subtree -> subtree.leaves).toArray();
         guardLeaves = subtrees.stream().mapToInt(subtree -> subtree.guardLeaf).toArray();
-        leafValues = NativeMemory.allocateAligned((long) subtrees.size() * LEAF_TABLE_SIZE);
-        for (int index = 0; index < subtrees.size(); index++) {
-            MemorySegment.copy(
-                    subtrees.get(index).values, 0, leafValues, FLOAT, (long) index * LEAF_TABLE_SIZE, MAX_LEAF_COUNT);
-        }
+        leafValues = encodeLeafValues(ensemble.precision());
+        rowSplits.clear();
+        subtrees.clear();
     }
 
-    /** Also excludes trees so unbalanced that guards would outnumber their splits. */
-    static boolean supportsEnsemble(TreeEnsemble ensemble, ScanTrees trees) {
-        return ensemble.precision() == Precision.FLOAT32
+    /**
+     * Whether a {@link WordBatch} costs less with these trees than its tiles do with {@code trees}. That excludes trees so
+     * unbalanced that guards would outnumber their splits.
+     */
+    static boolean replacesScan(TreeEnsemble ensemble, ScanTrees trees) {
+        return WordLayout.supportsSignature(ensemble.getSignature())
                 && trees.maxLeafCount <= MAX_TREE_LEAF_COUNT
                 && !trees.hasCandidatePredicates()
                 && ensemble.trees().stream()
@@ -126,7 +144,13 @@ final class MaskTrees {
                         <= 0;
     }
 
-    private static long countGuards(TreeNode node, int depth) {
+    static int countSubtrees(TreeNode node, int depth) {
+        return node instanceof TreeNode.Split split && !fitsSubtree(node.countLeaves(), depth)
+                ? countSubtrees(split.left(), depth + 1) + countSubtrees(split.right(), depth + 1)
+                : 1;
+    }
+
+    static long countGuards(TreeNode node, int depth) {
         return node instanceof TreeNode.Split split && !fitsSubtree(node.countLeaves(), depth)
                 ? countGuards(split.left(), depth + 1) + countGuards(split.right(), depth + 1)
                 : depth;
@@ -136,9 +160,23 @@ final class MaskTrees {
         return leafCount + Math.min(guardCount, 1) <= MAX_LEAF_COUNT;
     }
 
-    /** The kernel indexes a subtree's values by the biased exponent of {@code 2^leaf}. */
-    private static int getValueIndex(int leaf) {
-        return (leaf + Float.MAX_EXPONENT) % MAX_LEAF_COUNT;
+    private MemorySegment encodeLeafValues(Precision precision) {
+        boolean isFloat32 = precision == Precision.FLOAT32;
+        MemorySegment tables = NativeMemory.allocateAligned((isFloat32 ? 1L : 2L) * subtrees.size() * LEAF_TABLE_SIZE);
+        long firstIndex = 0;
+        for (Subtree subtree : subtrees) {
+            for (int leaf = 0; leaf < MAX_LEAF_COUNT; leaf++) {
+                if (isFloat32) {
+                    // The vector kernel indexes a table by the biased exponent of 2^leaf.
+                    int index = (leaf + Float.MAX_EXPONENT) % MAX_LEAF_COUNT;
+                    tables.setAtIndex(FLOAT, firstIndex + index, (float) subtree.values[leaf]);
+                } else {
+                    tables.setAtIndex(JAVA_DOUBLE, firstIndex + leaf, subtree.values[leaf]);
+                }
+            }
+            firstIndex += MAX_LEAF_COUNT;
+        }
+        return tables;
     }
 
     private void addSubtrees(int node, List<Guard> guards) {
@@ -158,7 +196,7 @@ final class MaskTrees {
         if (!guards.isEmpty()) {
             subtree.guardLeaf = GUARD_LEAF;
             subtree.leaves |= GUARD_LEAF;
-            subtree.values[getValueIndex(MAX_LEAF_COUNT - 1)] = -0.0f;
+            subtree.values[MAX_LEAF_COUNT - 1] = -0.0;
             guards.forEach(this::addGuard);
         }
     }
@@ -168,25 +206,46 @@ final class MaskTrees {
             addRequestSplit(guard.node, guard.outcome == 0 ? -1 : GUARD_LEAF, guard.outcome == 1 ? -1 : GUARD_LEAF);
             return;
         }
-        RowSplit split = encodeComparison(guard.node).withLeaves(subtrees.size() - 1, GUARD_LEAF);
-        rowSplits.add(guard.outcome == getHighOutcome(guard.node) ? split.negateComparison() : split);
+        addRowSplits(guard.node, 1 - guard.outcome, GUARD_LEAF);
     }
 
     /** Numbers the leaves below {@code node}, adds its splits, and returns those leaves. */
     private int addNode(int node, Subtree subtree) {
         if (isLeaf(node)) {
-            subtree.values[getValueIndex(subtree.leafCount)] = (float) Double.longBitsToDouble(nodes.getOperand(node));
+            subtree.values[subtree.leafCount] = Double.longBitsToDouble(nodes.getOperand(node));
             return 1 << subtree.leafCount++;
         }
         int highOutcome = isRowSplit(node) ? getHighOutcome(node) : 1;
         int low = addNode(nodes.getChild(node, 1 - highOutcome), subtree);
         int high = addNode(nodes.getChild(node, highOutcome), subtree);
         if (isRowSplit(node)) {
-            rowSplits.add(encodeComparison(node).withLeaves(subtrees.size() - 1, ~low));
+            addRowSplits(node, highOutcome, ~low);
         } else {
             addRequestSplit(node, ~high, ~low);
         }
         return low | high;
+    }
+
+    /** Keeps only {@code keptLeaves} of the latest subtree in the rows with {@code outcome}. */
+    private void addRowSplits(int node, int outcome, int keptLeaves) {
+        int subtree = subtrees.size() - 1;
+        if (!isBinned(node)) {
+            RowSplit split = encodeComparison(node).withLeaves(subtree, keptLeaves);
+            rowSplits.add(outcome == getHighOutcome(node) ? split : split.negateComparison());
+            return;
+        }
+        int column = source.inputs.length + binnedInputs.indexOf(getSplit(node));
+        for (BinnedInputs.BinRange range : listRanges(node, outcome)) {
+            // The addend rotates the range to the highest ints.
+            int addend = Integer.MAX_VALUE - (range.end() - 1);
+            rowSplits.add(new RowSplit(subtree, column, addend, range.first() - 1 + addend, keptLeaves));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Either child serves if both are one instance.
+    private List<BinnedInputs.BinRange> listRanges(int node, int outcome) {
+        TreeNode.Split split = getSplit(node);
+        return binnedInputs.listRanges(split, source.getSourceNode(nodes.getChild(node, outcome)) == split.left());
     }
 
     private void addRequestSplit(int node, int outcome0Mask, int outcome1Mask) {
@@ -215,12 +274,16 @@ final class MaskTrees {
 
     /** Nullable words are ordered, so the negative values of greater magnitude than the bound are the low ones. */
     private int getHighOutcome(int node) {
+        if (isBinned(node)) {
+            return listRanges(node, 0).size() < listRanges(node, 1).size() ? 0 : 1;
+        }
         int tag = nodes.getTag(node);
         return (tag & ScanTrees.NULLABLE) != 0 && ScanTrees.getFlipMask(tag) != 0 ? 0 : 1;
     }
 
     private boolean isPossible(int node, int outcome) {
         return !isRowSplit(node)
+                || isBinned(node)
                 || outcome != getHighOutcome(node)
                 || encodeComparison(node).bound != Integer.MAX_VALUE;
     }
@@ -231,6 +294,14 @@ final class MaskTrees {
 
     private boolean isLeaf(int node) {
         return ScanTrees.getList(nodes.getTag(node)) >= ScanTrees.SPLIT_LIST_COUNT;
+    }
+
+    private TreeNode.Split getSplit(int node) {
+        return (TreeNode.Split) source.getSourceNode(node);
+    }
+
+    private boolean isBinned(int node) {
+        return binnedInputs.indexOf(getSplit(node)) >= 0;
     }
 
     private boolean isRowSplit(int node) {

@@ -47,6 +47,9 @@ final class ScanTrees {
     final int[] featureIndexes;
     final int[] elementIndexes;
 
+    /** In the order of {@link #nodes}. */
+    private final List<TreeNode> sourceNodes = new ArrayList<>();
+
     private boolean hasCandidatePredicates;
 
     ScanTrees(TreeEnsemble ensemble) {
@@ -65,6 +68,10 @@ final class ScanTrees {
     /** Whether a split on a candidate or pair feature has {@link #USES_PREDICATE}. */
     boolean hasCandidatePredicates() {
         return hasCandidatePredicates;
+    }
+
+    TreeNode getSourceNode(int node) {
+        return sourceNodes.get(node / NodeTable.WORDS_PER_NODE);
     }
 
     static int getList(int tag) {
@@ -90,6 +97,7 @@ final class ScanTrees {
     }
 
     private NodeTable.Entry encodeNode(TreeNode node, int treeIndex) {
+        sourceNodes.add(node);
         if (!(node instanceof TreeNode.Split split)) {
             long value = Double.doubleToRawLongBits(((TreeNode.Leaf) node).value());
             return new NodeTable.Entry(value, SPLIT_LIST_COUNT + treeIndex % treesPerGroup, false);

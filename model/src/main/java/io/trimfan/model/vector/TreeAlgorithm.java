@@ -11,6 +11,8 @@ public enum TreeAlgorithm {
     /** Builds a bitmap index of each input, and answers every split from it. It suits many splits per input. */
     INDEX,
 
+    /** Evaluates every split for all rows, on a bit mask of leaves per row. It suits many small trees. */
+    MASK,
     /** Follows each row's path in scalar code. It suits small batches, and only it supports linear leaves. */
     TRAVERSAL;
 

@@ -1,8 +1,12 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.column.WordLayout;
+import io.trimfan.core.feature.Feature;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +23,9 @@ final class TreeCosts {
     /** The saving per batch that justifies the memory and the warm-up of an additional algorithm. */
     private static final double MIN_SAVED_NANOS = 30_000;
 
+    /** Each scoring thread has a list of these, of 16 bytes each. */
+    private static final int MAX_MASK_RANGE_COUNT = 500_000;
+
     private final TreeEnsemble ensemble;
     private final InputColumn[] inputs;
     private final int rowCount;
@@ -29,6 +36,11 @@ final class TreeCosts {
     private double scannedSplitCount;
     private double scalarSplitCount;
     private double predicateCallCount;
+    private double requestSplitCount;
+    private double maskRangeCount;
+    private double reachedMaskRangeCount;
+    private double subtreeCount;
+    private final BitSet binnedInputs = new BitSet();
 
     private TreeCosts(TreeEnsemble ensemble, InputColumn[] inputs, int rowCount) {
         this.ensemble = ensemble;
@@ -39,6 +51,11 @@ final class TreeCosts {
             TreeNode tree = ensemble.trees().get(treeIndex);
             moveCount += stride * estimateMoveCount(tree);
             countVisits(tree, tree.countLeaves(), stride, rowCount);
+            countMaskSplits(tree, tree.countLeaves(), stride, stride);
+            subtreeCount += stride * MaskTrees.countSubtrees(tree, 0);
+            double guardCount = stride * MaskTrees.countGuards(tree, 0);
+            maskRangeCount += guardCount;
+            reachedMaskRangeCount += guardCount;
         }
     }
 
@@ -81,8 +98,54 @@ final class TreeCosts {
                         + 10 * valueCount
                         + rowCount * treeCount;
             }
+            case MASK -> estimateMaskNanos();
             case TRAVERSAL -> 6 * stepCount + 25.0 * inputs.length + 2 * valueCount;
         };
+    }
+
+    private double estimateMaskNanos() {
+        if (maskRangeCount > MAX_MASK_RANGE_COUNT) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double vectorCount = (double) WordLayout.ROW_COUNT / Species.INT_LANE_COUNT;
+        double subtreeNanos = ensemble.precision() == Precision.FLOAT32 ? 1.5 * vectorCount : 35;
+        double widenedCount = ensemble.getSignature().getFeatures().stream()
+                .filter(WordLayout::needsColumns)
+                .mapToLong(Feature::getElementCount)
+                .sum();
+        double blockNanos =
+                0.38 * vectorCount * reachedMaskRangeCount + subtreeNanos * subtreeCount + 40 * widenedCount;
+        return Math.ceilDiv(rowCount, WordLayout.ROW_COUNT) * blockNanos
+                + 2.5 * maskRangeCount
+                + 8 * requestSplitCount
+                + 12.0 * rowCount * binnedInputs.cardinality();
+    }
+
+    /** Adds a subtree that occurs {@code weight} times, and that the user and context allow {@code reachedWeight} times. */
+    private void countMaskSplits(TreeNode node, int leafCount, double weight, double reachedWeight) {
+        if (!(node instanceof TreeNode.Split split)) {
+            return;
+        }
+        InputColumn input = inputs[split.inputIndex()];
+        if (input.perCandidate()) {
+            // Adjacent categories share a range, so this is an upper bound.
+            int rangeCount = split instanceof TreeNode.CategoricalSplit categorical
+                    ? categorical.categories().size()
+                    : 1;
+            maskRangeCount += weight * rangeCount;
+            reachedMaskRangeCount += reachedWeight * rangeCount;
+            if (BinnedInputs.needsBins(ensemble, input, split)) {
+                binnedInputs.set(split.inputIndex());
+            }
+        } else {
+            requestSplitCount += weight;
+        }
+        int childLeafCount = split.left().countLeaves();
+        for (TreeNode child : List.of(split.left(), split.right())) {
+            double share = input.perCandidate() ? 1 : (double) childLeafCount / leafCount;
+            countMaskSplits(child, childLeafCount, weight, reachedWeight * share);
+            childLeafCount = leafCount - childLeafCount;
+        }
     }
 
     private static double estimateMoveCount(TreeNode node) {

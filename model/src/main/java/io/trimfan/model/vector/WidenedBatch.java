@@ -10,24 +10,36 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Copies a batch's tiles to word columns, so that a warm-up or a test can run the word kernels without a row table. */
+/** Copies a batch's tiles to word columns, for the features that have a form there. Reusable; not thread-safe. */
 final class WidenedBatch implements WordBatch {
-    private final TiledBatch source;
     private final WordLayout layout;
     private final int[] featureIndexes;
     private final MemorySegment block;
+    private TiledBatch source;
     private ColumnTile tile;
 
     WidenedBatch(TiledBatch source) {
+        this(source, 0);
+    }
+
+    /** The block has {@code extraSize} bytes for the scorer, after those of the layout. */
+    WidenedBatch(TiledBatch source, long extraSize) {
         this.source = source;
         Signature signature = source.getSignature();
         tile = new ColumnTile(signature);
         layout = new WordLayout(signature);
         featureIndexes = IntStream.range(0, signature.getFeatures().size())
                 .filter(index -> WordLayout.needsColumns(signature.getFeatures().get(index)))
+                .filter(index ->
+                        WordLayout.supportsFeature(signature.getFeatures().get(index)))
                 .toArray();
         Arrays.stream(featureIndexes).forEach(layout::addColumns);
-        block = NativeMemory.allocateAligned(layout.getBlockSize());
+        block = NativeMemory.allocateAligned(layout.getBlockSize() + extraSize);
+    }
+
+    /** {@code newSource} must have the same signature. */
+    void setSource(TiledBatch newSource) {
+        source = newSource;
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.trimfan.model.vector;
 
 import static io.trimfan.core.NativeMemory.ALL;
-import static io.trimfan.core.NativeMemory.INT;
-import static io.trimfan.core.NativeMemory.LONG;
 import static io.trimfan.core.NativeMemory.boundAddress;
 import static io.trimfan.core.column.WordLayout.COLUMN_SIZE;
 import static io.trimfan.core.column.WordLayout.getColumnOffset;
@@ -33,16 +31,20 @@ final class WordKernels {
     /** The bytes of a column that one call covers: four vectors, whose state stays in registers. */
     static final int STRIP_SIZE = 4 * (int) VECTOR_SIZE;
 
-    // A split of addTrees: int32 offset of its column, and the fields of a MaskTrees.RowSplit.
-    static final int ADDEND_OFFSET = 4;
-    static final int BOUND_OFFSET = 8;
-    static final int KEPT_LEAVES_OFFSET = 12;
-    static final int SPLIT_SIZE = 16;
+    /** {@link #applySplits} keeps up to eight vectors of a column in registers. */
+    private static final int MASK_STRIP_SIZE = Math.min(COLUMN_SIZE, 8 * (int) VECTOR_SIZE);
 
-    // A subtree: int32 offset of the end of its splits, int32 reachable leaves, int64 address of the leaves' values.
-    static final int REACHABLE_LEAVES_OFFSET = 4;
-    static final int LEAF_VALUES_OFFSET = 8;
-    static final int SUBTREE_SIZE = 16;
+    // The ints of a split: the offset of its column, and three fields of a MaskTrees.RowSplit.
+    static final int ADDEND_INDEX = 1;
+    static final int BOUND_INDEX = 2;
+    static final int KEPT_LEAVES_INDEX = 3;
+    static final int SPLIT_LENGTH = 4;
+
+    // The ints of a subtree: its index, the start and the end of its splits, and its reachable leaves.
+    static final int SPLIT_START_INDEX = 1;
+    static final int SPLIT_END_INDEX = 2;
+    static final int REACHABLE_LEAVES_INDEX = 3;
+    static final int SUBTREE_LENGTH = 4;
 
     private WordKernels() {}
 
@@ -176,56 +178,105 @@ final class WordKernels {
         }
     }
 
-    /** Adds the leaf values of the subtrees from {@code firstSubtree}. {@code scratch} has {@link #STRIP_SIZE} bytes. */
-    static void addTrees(long strip, long splits, long firstSubtree, long subtreeEnd, long scratch, long sums) {
-        long columns = boundAddress(strip);
-        long masks = boundAddress(scratch);
-        long nextSplit = splits;
-        for (long nextSubtree = firstSubtree; nextSubtree != subtreeEnd; nextSubtree += SUBTREE_SIZE) {
-            long subtree = boundAddress(nextSubtree);
-            IntVector leaves0 = IntVector.broadcast(INTS, ALL.get(INT, subtree + REACHABLE_LEAVES_OFFSET));
-            IntVector leaves1 = leaves0;
-            IntVector leaves2 = leaves0;
-            IntVector leaves3 = leaves0;
-            for (long end = splits + ALL.get(INT, subtree); nextSplit != end; nextSplit += SPLIT_SIZE) {
-                long split = boundAddress(nextSplit);
-                long column = columns + Integer.toUnsignedLong(ALL.get(INT, split));
-                IntVector addend = IntVector.broadcast(INTS, ALL.get(INT, split + ADDEND_OFFSET));
-                IntVector bound = IntVector.broadcast(INTS, ALL.get(INT, split + BOUND_OFFSET));
-                IntVector kept = IntVector.broadcast(INTS, ALL.get(INT, split + KEPT_LEAVES_OFFSET));
-                leaves0 = leaves0.lanewise(
-                        AND,
-                        kept,
-                        IntVector.fromMemorySegment(INTS, ALL, column, LITTLE_ENDIAN)
-                                .add(addend)
-                                .compare(GT, bound));
-                leaves1 = leaves1.lanewise(
-                        AND,
-                        kept,
-                        IntVector.fromMemorySegment(INTS, ALL, column + VECTOR_SIZE, LITTLE_ENDIAN)
-                                .add(addend)
-                                .compare(GT, bound));
-                leaves2 = leaves2.lanewise(
-                        AND,
-                        kept,
-                        IntVector.fromMemorySegment(INTS, ALL, column + 2 * VECTOR_SIZE, LITTLE_ENDIAN)
-                                .add(addend)
-                                .compare(GT, bound));
-                leaves3 = leaves3.lanewise(
-                        AND,
-                        kept,
-                        IntVector.fromMemorySegment(INTS, ALL, column + 3 * VECTOR_SIZE, LITTLE_ENDIAN)
-                                .add(addend)
-                                .compare(GT, bound));
-            }
-            leaves0.intoMemorySegment(ALL, masks, LITTLE_ENDIAN);
-            leaves1.intoMemorySegment(ALL, masks + VECTOR_SIZE, LITTLE_ENDIAN);
-            leaves2.intoMemorySegment(ALL, masks + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
-            leaves3.intoMemorySegment(ALL, masks + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
+    /** Writes a column of {@code masks} for each subtree from int {@code from}: the leaves that its splits keep in each row. */
+    static void applySplits(long block, int[] splits, int[] subtrees, int from, int to, long masks) {
+        for (int strip = 0; strip < COLUMN_SIZE; strip += MASK_STRIP_SIZE) {
+            long columns = boundAddress(block + strip);
+            long nextMasks = masks + strip;
+            for (int subtree = from; subtree < to; subtree += SUBTREE_LENGTH, nextMasks += COLUMN_SIZE) {
+                IntVector leaves0 = IntVector.broadcast(INTS, subtrees[subtree + REACHABLE_LEAVES_INDEX]);
+                IntVector leaves1 = leaves0;
+                IntVector leaves2 = leaves0;
+                IntVector leaves3 = leaves0;
+                IntVector leaves4 = leaves0;
+                IntVector leaves5 = leaves0;
+                IntVector leaves6 = leaves0;
+                IntVector leaves7 = leaves0;
 
-            long values = boundAddress(ALL.get(LONG, subtree + LEAF_VALUES_OFFSET));
-            for (int offset = 0; offset < STRIP_SIZE; offset += (int) VECTOR_SIZE) {
-                IntVector leaves = IntVector.fromMemorySegment(INTS, ALL, masks + offset, LITTLE_ENDIAN);
+                int end = subtrees[subtree + SPLIT_END_INDEX];
+                // With != this is not a counted loop for C2, whose set-up would cost as much as a few splits.
+                for (int split = subtrees[subtree + SPLIT_START_INDEX]; split != end; split += SPLIT_LENGTH) {
+                    IntVector kept = IntVector.broadcast(INTS, splits[split + KEPT_LEAVES_INDEX]);
+                    long column = columns + Integer.toUnsignedLong(splits[split]);
+                    IntVector addend = IntVector.broadcast(INTS, splits[split + ADDEND_INDEX]);
+                    IntVector bound = IntVector.broadcast(INTS, splits[split + BOUND_INDEX]);
+                    leaves0 = leaves0.lanewise(
+                            AND,
+                            kept,
+                            IntVector.fromMemorySegment(INTS, ALL, column, LITTLE_ENDIAN)
+                                    .add(addend)
+                                    .compare(GT, bound));
+                    leaves1 = leaves1.lanewise(
+                            AND,
+                            kept,
+                            IntVector.fromMemorySegment(INTS, ALL, column + VECTOR_SIZE, LITTLE_ENDIAN)
+                                    .add(addend)
+                                    .compare(GT, bound));
+                    leaves2 = leaves2.lanewise(
+                            AND,
+                            kept,
+                            IntVector.fromMemorySegment(INTS, ALL, column + 2 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                    .add(addend)
+                                    .compare(GT, bound));
+                    leaves3 = leaves3.lanewise(
+                            AND,
+                            kept,
+                            IntVector.fromMemorySegment(INTS, ALL, column + 3 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                    .add(addend)
+                                    .compare(GT, bound));
+                    if (MASK_STRIP_SIZE > STRIP_SIZE) {
+                        leaves4 = leaves4.lanewise(
+                                AND,
+                                kept,
+                                IntVector.fromMemorySegment(INTS, ALL, column + 4 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                        .add(addend)
+                                        .compare(GT, bound));
+                        leaves5 = leaves5.lanewise(
+                                AND,
+                                kept,
+                                IntVector.fromMemorySegment(INTS, ALL, column + 5 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                        .add(addend)
+                                        .compare(GT, bound));
+                        leaves6 = leaves6.lanewise(
+                                AND,
+                                kept,
+                                IntVector.fromMemorySegment(INTS, ALL, column + 6 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                        .add(addend)
+                                        .compare(GT, bound));
+                        leaves7 = leaves7.lanewise(
+                                AND,
+                                kept,
+                                IntVector.fromMemorySegment(INTS, ALL, column + 7 * VECTOR_SIZE, LITTLE_ENDIAN)
+                                        .add(addend)
+                                        .compare(GT, bound));
+                    }
+                }
+                long target = boundAddress(nextMasks);
+                leaves0.intoMemorySegment(ALL, target, LITTLE_ENDIAN);
+                leaves1.intoMemorySegment(ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
+                leaves2.intoMemorySegment(ALL, target + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
+                leaves3.intoMemorySegment(ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
+                if (MASK_STRIP_SIZE > STRIP_SIZE) {
+                    leaves4.intoMemorySegment(ALL, target + 4 * VECTOR_SIZE, LITTLE_ENDIAN);
+                    leaves5.intoMemorySegment(ALL, target + 5 * VECTOR_SIZE, LITTLE_ENDIAN);
+                    leaves6.intoMemorySegment(ALL, target + 6 * VECTOR_SIZE, LITTLE_ENDIAN);
+                    leaves7.intoMemorySegment(ALL, target + 7 * VECTOR_SIZE, LITTLE_ENDIAN);
+                }
+            }
+        }
+    }
+
+    /**
+     * Adds the value of each row's first leaf in {@code masks}. In the loop of {@link #applySplits}, each lookup's long chain of
+     * instructions would follow a mispredicted branch.
+     */
+    static void addLeaves(long masks, int[] subtrees, int from, int to, long leafValues, long sums) {
+        long nextMasks = masks;
+        for (int subtree = from; subtree < to; subtree += SUBTREE_LENGTH, nextMasks += COLUMN_SIZE) {
+            long column = boundAddress(nextMasks);
+            long values = boundAddress(leafValues + (long) subtrees[subtree] * MaskTrees.LEAF_TABLE_SIZE);
+            for (int offset = 0; offset < COLUMN_SIZE; offset += (int) VECTOR_SIZE) {
+                IntVector leaves = IntVector.fromMemorySegment(INTS, ALL, column + offset, LITTLE_ENDIAN);
                 // The exponent of the lowest set bit. AVX2 cannot count zeros.
                 IntVector index = leaves.and(leaves.neg())
                         .convert(I2F, 0)

@@ -1,17 +1,21 @@
 package io.trimfan.model.vector;
 
+import io.trimfan.core.NativeMemory;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.NullColumns;
 import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.Link;
+import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
 
 /** Equals {@link LinearScorer} for a {@link WordBatch}. */
 final class WordLinearScorer extends WordScorer {
     private final LinearColumns columns;
     private final float bias;
+    private final Link link;
+    private final MemorySegment blockSums = NativeMemory.allocateAligned(WordLayout.COLUMN_SIZE);
     private final ListAdder listAdder = new ListAdder();
     private final int[] locations;
 
@@ -23,8 +27,11 @@ final class WordLinearScorer extends WordScorer {
     /** The end of each run of columns that are equal in type and nullability. */
     private final int[] runEnds;
 
+    private float initialSum;
+
     WordLinearScorer(LinearColumns columns, float bias, Link link) {
-        super(link, false);
+        super(false);
+        this.link = link;
         this.columns = columns;
         this.bias = bias;
         locations = new int[columns.weights.length];
@@ -60,17 +67,20 @@ final class WordLinearScorer extends WordScorer {
     }
 
     @Override
-    float startBatch(ColumnTile tile) {
-        return columns.sumRequestTerms(tile, bias);
+    void startBatch(ColumnTile tile) {
+        initialSum = columns.sumRequestTerms(tile, bias);
     }
 
     @Override
-    void addBlock(long block, ColumnTile tile, long sums) {
+    void scoreBlock(long block, ColumnTile tile, float[] scores, int firstRow) {
+        long sums = blockSums.address();
+        ScalarKernels.fillFloats(sums, WordLayout.ROW_COUNT, initialSum);
         int from = 0;
         for (int to : runEnds) {
             addRun(block, tile, from, to, sums);
             from = to;
         }
+        ScalarKernels.applyLink(link, sums, scores, firstRow, tile.getRowCount());
     }
 
     private void addRun(long block, ColumnTile tile, int from, int to, long sums) {

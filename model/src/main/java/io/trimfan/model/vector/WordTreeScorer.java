@@ -1,82 +1,109 @@
 package io.trimfan.model.vector;
 
-import static io.trimfan.core.NativeMemory.ALL;
-import static io.trimfan.core.NativeMemory.INT;
-import static io.trimfan.core.NativeMemory.LONG;
-import static io.trimfan.core.NativeMemory.boundAddress;
-import static io.trimfan.model.vector.WordKernels.SPLIT_SIZE;
+import static io.trimfan.model.vector.WordKernels.ADDEND_INDEX;
+import static io.trimfan.model.vector.WordKernels.BOUND_INDEX;
+import static io.trimfan.model.vector.WordKernels.KEPT_LEAVES_INDEX;
+import static io.trimfan.model.vector.WordKernels.SPLIT_LENGTH;
+import static io.trimfan.model.vector.WordKernels.SUBTREE_LENGTH;
 
 import io.trimfan.core.NativeMemory;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.NullColumns;
+import io.trimfan.core.column.TiledBatch;
+import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.model.TreeEnsemble;
+import io.trimfan.model.tree.Precision;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scores {@link MaskTrees} on word columns. It resolves the splits on user and context features once per batch, and lists the
- * other reachable splits. {@link WordKernels#addTrees} runs that program on each block.
+ * other reachable splits. The kernels run that program on each block.
  */
 final class WordTreeScorer extends WordScorer {
+    /** The masks of this many subtrees stay in the L1 cache between the two kernels. */
+    private static final int GROUP_SUBTREE_COUNT = 16;
+
+    private final TreeEnsemble ensemble;
     private final MaskTrees trees;
-    private final float baseScore;
     private final TileInputs inputs;
     private final SplitEvaluator evaluator;
     private final SplitVisit visit = new SplitVisit();
+    private final BinnedInputs.Writer binWriter;
+    private final boolean needsTiles;
+    private @Nullable WidenedBatch widenedBatch;
 
-    /** Every row split in the form of the kernel, for the current layout. */
-    private final MemorySegment allSplits;
+    /** By column of a row split, its offset in a block of the current layout. */
+    private final int[] columnOffsets;
+
+    private final NullColumns nullColumns;
 
     // By subtree, for the current batch: the leaves that it reaches, and the end of its listed splits or 0.
     private final int[] reachableLeaves;
     private final int[] splitEnds;
 
     // The program: the reachable splits, and the subtrees that add something.
-    private final MemorySegment splits;
-    private final MemorySegment subtrees;
-    private long subtreeEnd;
+    private final int[] splits;
+    private final int[] subtrees;
+    private int subtreeEnd;
 
-    private final NullColumns nullColumns;
-    private final MemorySegment scratch = NativeMemory.allocateAligned(WordKernels.STRIP_SIZE);
+    private final MemorySegment masks =
+            NativeMemory.allocateAligned((long) GROUP_SUBTREE_COUNT * WordLayout.COLUMN_SIZE);
+    private final MemorySegment float32Sums = NativeMemory.allocateAligned(WordLayout.COLUMN_SIZE);
+    private final double[] float64Sums = new double[WordLayout.ROW_COUNT];
 
     WordTreeScorer(TreeEnsemble ensemble, MaskTrees trees) {
-        super(ensemble.link(), true);
+        super(true);
+        this.ensemble = ensemble;
         this.trees = trees;
-        baseScore = (float) ensemble.baseScore();
         inputs = new TileInputs(trees.source.inputs, WordLayout.ROW_COUNT);
         evaluator = new SplitEvaluator(trees.source, inputs, new RowSets(0));
-        allSplits = NativeMemory.allocateAligned((long) trees.rowSplits.size() * SPLIT_SIZE);
-        splits = NativeMemory.allocateAligned(allSplits.byteSize());
+        binWriter = trees.binnedInputs.new Writer();
+        needsTiles = trees.binnedInputs.getCount() > 0 || !WordLayout.supportsSignature(ensemble.getSignature());
+        columnOffsets = new int[trees.source.inputs.length + trees.binnedInputs.getCount()];
         nullColumns = new NullColumns(trees.nullableInputs.length);
         reachableLeaves = new int[trees.allLeaves.length];
+        splits = new int[trees.splitFields.length];
+        subtrees = new int[reachableLeaves.length * SUBTREE_LENGTH];
         splitEnds = new int[reachableLeaves.length];
-        subtrees = NativeMemory.allocateAligned((long) reachableLeaves.length * WordKernels.SUBTREE_SIZE);
+    }
+
+    /** Widens the tiles of a batch whose own word columns do not suffice. */
+    void scoreAnyBatch(TiledBatch batch, float[] scores) {
+        if (batch instanceof WordBatch wordBatch && !needsTiles) {
+            scoreBatch(wordBatch, scores);
+            return;
+        }
+        if (widenedBatch == null) {
+            widenedBatch = new WidenedBatch(batch, (long) trees.binnedInputs.getCount() * WordLayout.COLUMN_SIZE);
+        }
+        widenedBatch.setSource(batch);
+        scoreBatch(widenedBatch, scores);
     }
 
     @Override
     void locateInputs(WordLayout layout) {
+        int inputCount = trees.source.inputs.length;
+        for (int inputIndex = 0; inputIndex < inputCount; inputIndex++) {
+            int location = locateInput(layout, inputIndex);
+            // A load from a few bytes before the column replaces a shift.
+            columnOffsets[inputIndex] =
+                    (int) WordLayout.getColumnOffset(location) - WordLayout.getShift(location) / Byte.SIZE;
+        }
+        for (int index = 0; index < trees.binnedInputs.getCount(); index++) {
+            columnOffsets[inputCount + index] =
+                    Math.toIntExact(layout.getBlockSize() + (long) index * WordLayout.COLUMN_SIZE);
+        }
         nullColumns.clear();
         for (int inputIndex : trees.nullableInputs) {
             nullColumns.addColumn(locateInput(layout, inputIndex), WordLayout.NULL_WORD);
         }
-        for (int index = 0; index < trees.rowSplits.size(); index++) {
-            MaskTrees.RowSplit split = trees.rowSplits.get(index);
-            int location = locateInput(layout, split.inputIndex());
-            long address = allSplits.address() + (long) index * SPLIT_SIZE;
-            // A load from a few bytes before the column replaces a shift.
-            ALL.set(
-                    INT,
-                    address,
-                    (int) WordLayout.getColumnOffset(location) - WordLayout.getShift(location) / Byte.SIZE);
-            ALL.set(INT, address + WordKernels.ADDEND_OFFSET, split.addend());
-            ALL.set(INT, address + WordKernels.BOUND_OFFSET, split.bound());
-            ALL.set(INT, address + WordKernels.KEPT_LEAVES_OFFSET, split.keptLeaves());
-        }
     }
 
     @Override
-    float startBatch(ColumnTile tile) {
+    void startBatch(ColumnTile tile) {
         System.arraycopy(trees.allLeaves, 0, reachableLeaves, 0, reachableLeaves.length);
         trees.comparisons.applySplits(tile, reachableLeaves);
         if (trees.predicateSplits.length > 0) {
@@ -84,14 +111,36 @@ final class WordTreeScorer extends WordScorer {
         }
         listSplits();
         listSubtrees();
-        return baseScore;
     }
 
     @Override
-    void addBlock(long block, ColumnTile tile, long sums) {
-        for (int strip = 0; strip < tile.getRowCount() * Integer.BYTES; strip += WordKernels.STRIP_SIZE) {
-            WordKernels.addTrees(
-                    block + strip, splits.address(), subtrees.address(), subtreeEnd, scratch.address(), sums + strip);
+    void scoreBlock(long block, ColumnTile tile, float[] scores, int firstRow) {
+        if (trees.binnedInputs.getCount() > 0) {
+            inputs.setColumns(tile);
+            binWriter.writeColumns(inputs, block + columnOffsets[trees.source.inputs.length]);
+        }
+        boolean isFloat32 = ensemble.precision() == Precision.FLOAT32;
+        if (isFloat32) {
+            ScalarKernels.fillFloats(float32Sums.address(), WordLayout.ROW_COUNT, (float) ensemble.baseScore());
+        } else {
+            Arrays.fill(float64Sums, ensemble.baseScore());
+        }
+        long values = trees.leafValues.address();
+        for (int from = 0; from < subtreeEnd; from += GROUP_SUBTREE_COUNT * SUBTREE_LENGTH) {
+            int to = Math.min(from + GROUP_SUBTREE_COUNT * SUBTREE_LENGTH, subtreeEnd);
+            WordKernels.applySplits(block, splits, subtrees, from, to, masks.address());
+            if (isFloat32) {
+                WordKernels.addLeaves(masks.address(), subtrees, from, to, values, float32Sums.address());
+            } else {
+                ScalarKernels.addLeaves(masks.address(), subtrees, from, to, values, float64Sums);
+            }
+        }
+        if (isFloat32) {
+            ScalarKernels.applyLink(ensemble.link(), float32Sums.address(), scores, firstRow, tile.getRowCount());
+        } else {
+            for (int row = 0; row < tile.getRowCount(); row++) {
+                scores[firstRow + row] = ensemble.link().apply(float64Sums[row]);
+            }
         }
     }
 
@@ -117,38 +166,35 @@ final class WordTreeScorer extends WordScorer {
     /** Keeps the splits that can clear a reachable leaf. There is no branch on another, which the next one overwrites. */
     private void listSplits() {
         Arrays.fill(splitEnds, 0);
-        int[] subtreeIndexes = trees.rowSplitSubtrees;
-        long source = allSplits.address();
-        long target = splits.address();
+        int[] fields = trees.splitFields;
+        int[] splitSubtrees = trees.splitSubtrees;
         int end = 0;
-        for (int index = 0; index < subtreeIndexes.length; index++) {
-            long split = boundAddress(source + (long) index * SPLIT_SIZE);
-            long listed = boundAddress(target + end);
-            long secondHalf = ALL.get(LONG, split + Long.BYTES);
-            ALL.set(LONG, listed, ALL.get(LONG, split));
-            ALL.set(LONG, listed + Long.BYTES, secondHalf);
-            int subtree = subtreeIndexes[index];
-            int clearedLeaves = reachableLeaves[subtree] & ~(int) (secondHalf >>> Integer.SIZE);
-            end += ((clearedLeaves | -clearedLeaves) >> (Integer.SIZE - 1)) & SPLIT_SIZE;
+        for (int index = 0; index < splitSubtrees.length; index++) {
+            int split = index * SPLIT_LENGTH;
+            int keptLeaves = fields[split + KEPT_LEAVES_INDEX];
+            splits[end + KEPT_LEAVES_INDEX] = keptLeaves;
+            splits[end] = columnOffsets[fields[split]];
+            splits[end + ADDEND_INDEX] = fields[split + ADDEND_INDEX];
+            splits[end + BOUND_INDEX] = fields[split + BOUND_INDEX];
+            int subtree = splitSubtrees[index];
+            int clearedLeaves = reachableLeaves[subtree] & ~keptLeaves;
+            end += ((clearedLeaves | -clearedLeaves) >> (Integer.SIZE - 1)) & SPLIT_LENGTH;
             splitEnds[subtree] = end;
         }
     }
 
     /** A subtree of which only the guards' leaf is reachable has no listed split, and is left out. */
     private void listSubtrees() {
-        long end = subtrees.address();
+        int end = 0;
         int splitEnd = 0;
         for (int subtree = 0; subtree < reachableLeaves.length; subtree++) {
+            subtrees[end] = subtree;
+            subtrees[end + WordKernels.SPLIT_START_INDEX] = splitEnd;
             splitEnd = Math.max(splitEnd, splitEnds[subtree]);
-            long listed = boundAddress(end);
-            ALL.set(INT, listed, splitEnd);
-            ALL.set(INT, listed + WordKernels.REACHABLE_LEAVES_OFFSET, reachableLeaves[subtree]);
-            ALL.set(
-                    LONG,
-                    listed + WordKernels.LEAF_VALUES_OFFSET,
-                    trees.leafValues.address() + (long) subtree * MaskTrees.LEAF_TABLE_SIZE);
+            subtrees[end + WordKernels.SPLIT_END_INDEX] = splitEnd;
+            subtrees[end + WordKernels.REACHABLE_LEAVES_INDEX] = reachableLeaves[subtree];
             int otherLeaves = reachableLeaves[subtree] ^ trees.guardLeaves[subtree];
-            end += ((otherLeaves | -otherLeaves) >> (Integer.SIZE - 1)) & WordKernels.SUBTREE_SIZE;
+            end += ((otherLeaves | -otherLeaves) >> (Integer.SIZE - 1)) & SUBTREE_LENGTH;
         }
         subtreeEnd = end;
     }

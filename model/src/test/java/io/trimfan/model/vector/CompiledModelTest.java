@@ -357,6 +357,21 @@ class CompiledModelTest implements FeatureProviders {
     }
 
     @Example
+    void manySmallTreesUseLeafMasks() {
+        TreeEnsemble ensemble = createEnsemble(IntStream.range(0, 500)
+                .mapToObj(index -> createSearchTree(index - 250, index - 242))
+                .toList());
+        List<Map<String, FeatureValue>> rows = IntStream.range(-300, 300)
+                .mapToObj(row -> Map.of(HALF.name(), FeatureValue.ofLongs(HALF, row)))
+                .toList();
+
+        // The cost of masks is inversely proportional to the vectors' width.
+        assertThat(TreeCosts.selectAlgorithms(ensemble))
+                .endsWith(Species.INT_LANE_COUNT >= 8 ? TreeAlgorithm.MASK : TreeAlgorithm.SCAN);
+        assertEqualsReference(ensemble, CompiledModel.compile(ensemble), List.of(Input.of(HALF_SIGNATURE, rows)));
+    }
+
+    @Example
     void scoresHeapSegment() {
         List<Map<String, FeatureValue>> rows = new RandomValues(1, 0).generateRows(HALF_SIGNATURE, 128);
         ColumnBatch batch = new ColumnBatch(HALF_SIGNATURE, HALF_SIGNATURE);
