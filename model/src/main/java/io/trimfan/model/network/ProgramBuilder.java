@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ public final class ProgramBuilder {
     private final Map<Long, Integer> variableByInteger = new HashMap<>();
     private final Map<Integer, Supplier<Input>> inputByVariable = new LinkedHashMap<>();
     private final List<Instruction> instructions = new ArrayList<>();
+    private final SmallIntegers smallIntegers = new SmallIntegers(this);
     private long requestOperationCount;
     private long candidateOperationCount;
     private long candidateValueCount;
@@ -110,10 +112,19 @@ public final class ProgramBuilder {
         if (operation == Operation.MULTIPLY && (Operands.isZero(a) || Operands.isZero(b))) {
             return ZERO;
         }
+        OptionalInt fromFloats = smallIntegers.tryApply(operation, a, b);
+        if (fromFloats.isPresent()) {
+            return fromFloats.getAsInt();
+        }
         int result = variables.addVariable(
                 dependency, variables.computeFingerprint(operation.name().hashCode(), a, b, c));
         addInstruction(new Apply(result, operation, a, b, c), dependency);
         return result;
+    }
+
+    /** Returns the integer of a float that is always 0 or 1. */
+    public int convertBoolean(int operand) {
+        return smallIntegers.convertFloat(operand, 1);
     }
 
     /** Reduces each of {@code termLists}, which have equal lengths of at least 1. */

@@ -141,6 +141,9 @@ final class TensorMath {
         if (type == BOOL) {
             return invertCondition(compareEqual(x, ofNumber(x.type(), 0)));
         }
+        if (x.type() == BOOL && type.isInteger()) {
+            return Tensor.generateTensor(type, x.shape(), index -> builder.convertBoolean(x.operands()[index]));
+        }
         if (x.type().isInteger() == type.isInteger()) {
             return wrapOverflow(x.withType(type));
         }

@@ -41,9 +41,17 @@ final class BlockCompiler {
 
     Step compileRun(List<Instruction> run) {
         return switch (run.getFirst()) {
-            case Load _ -> new LoadStep(Lists.transform(run, Load.class::cast), signature, layout, slots::assignSlot);
+            case Load _ ->
+                new LoadStep(
+                        Lists.transform(run, Load.class::cast),
+                        signature,
+                        layout,
+                        slots::assignSlot,
+                        /* isSingleRow= */ false);
             case Apply apply -> compileApplies(apply.operation(), Lists.transform(run, Apply.class::cast));
-            case Dense dense -> compileDense(dense);
+            case Dense _ ->
+                Step.joinSteps(
+                        run.stream().map(dense -> compileDense((Dense) dense)).toList());
             case Lookup lookup -> {
                 int indexSlot = slots.getSlot(lookup.index(), INTEGER);
                 slots.releaseOperands(lookup);

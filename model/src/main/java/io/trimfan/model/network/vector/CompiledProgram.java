@@ -1,5 +1,7 @@
 package io.trimfan.model.network.vector;
 
+import static io.trimfan.model.network.vector.DenseKernels.BLOCK_PANEL_WIDTH;
+import static io.trimfan.model.network.vector.DenseKernels.ROW_PANEL_WIDTH;
 import static io.trimfan.model.network.vector.Workspace.BLOCK_ROW_COUNT;
 
 import io.trimfan.core.catalog.Signature;
@@ -7,44 +9,69 @@ import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.model.network.Instruction;
 import io.trimfan.model.network.Instruction.Apply;
+import io.trimfan.model.network.Instruction.Dense;
 import io.trimfan.model.network.Instruction.Load;
 import io.trimfan.model.network.Operation;
 import io.trimfan.model.network.Program;
 import io.trimfan.model.network.vector.MemoryLayout.InitialValue;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A program in the form that the kernels read. It is immutable, and all threads share it. */
 public final class CompiledProgram {
-    // Run once per scorer, once per batch, and once per block.
-    private final Step[] setupSteps;
-    private final Step[] requestSteps;
-    private final Step[] blockSteps;
+    /** Bounds the second copy of the weights that a row stage needs, to 16 MB. */
+    private static final long MAX_ROW_STAGE_WEIGHT_COUNT = 4_000_000;
 
-    private final int[] outputSlots;
+    // Approximate cycles per kernel iteration. A run of products loads its weights from the L2 cache once. See
+    // journal/onnx-networks.md.
+    private static final int BLOCK_PANEL_CYCLES = 6;
+    private static final int BLOCK_ELEMENT_CYCLES = 4;
+    private static final int ROW_PANEL_CYCLES = 2;
+    private static final int ROW_ELEMENT_CYCLES = 2;
+    private static final int WEIGHT_LOAD_CYCLES = 10;
+
+    /**
+     * The candidate stage in one of its two forms.
+     *
+     * @param preparation runs once per batch, after the request stage
+     * @param step computes up to {@code rowCount} rows
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record CandidateStage(Step preparation, Step step, int rowCount, int[] outputSlots) {}
+
+    private final Step scorerSetup;
+    private final Step requestStage;
+    private final CandidateStage blockStage;
+
+    /** Scores the batches of up to {@code maxRowStageRowCount} rows, for which a block would be mostly empty lanes. */
+    private final CandidateStage rowStage;
+
+    private final int maxRowStageRowCount;
     private final List<InitialValue> initialValues;
     private final int memorySize;
     private final int columnCount;
 
     /** Compiles {@code program} for batches that are indexed by {@code signature}. */
     public CompiledProgram(Program program, Signature signature) {
-        List<Step> setup = new ArrayList<>();
+        this(program, signature, estimateRowsPerBlock(program));
+    }
+
+    CompiledProgram(Program program, Signature signature, int maxRowStageRowCount) {
+        this.maxRowStageRowCount = maxRowStageRowCount;
+        MemoryLayout layout = new MemoryLayout(program, maxRowStageRowCount > 0);
         List<Step> request = new ArrayList<>();
-        MemoryLayout layout = new MemoryLayout(program);
-        WeightPanels panels = new WeightPanels(layout, request);
-        splitRuns(program.requestStage()).forEach(new RequestCompiler(signature, layout, panels, request)::addRun);
-        BlockCompiler compiler =
-                new BlockCompiler(signature, layout, panels, new SlotAllocator(program, layout, setup, request));
-        blockSteps = splitRuns(program.candidateStage()).stream()
-                .map(compiler::compileRun)
-                .toArray(Step[]::new);
-        outputSlots = compiler.getFloatSlots(program.outputs().toArray());
-        setupSteps = setup.toArray(Step[]::new);
-        requestSteps = request.toArray(Step[]::new);
+        splitRuns(program.requestStage())
+                .forEach(new SingleRowCompiler(signature, layout, new WeightPanels(layout, request), request)::addRun);
+        requestStage = Step.joinSteps(request);
+        List<Step> setup = new ArrayList<>();
+        blockStage = compileBlockStage(program, signature, layout, setup);
+        scorerSetup = Step.joinSteps(setup);
+        rowStage = maxRowStageRowCount > 0 ? compileRowStage(program, signature, layout) : blockStage;
         initialValues = layout.getInitialValues();
         // A kernel reads a whole vector from the last operand.
-        memorySize = Math.addExact(layout.getSize(), RequestCompiler.MAX_VECTOR_SIZE);
+        memorySize = Math.addExact(layout.getSize(), SingleRowCompiler.MAX_VECTOR_SIZE);
         columnCount = layout.getColumnCount();
     }
 
@@ -52,7 +79,53 @@ public final class CompiledProgram {
         return new Scorer();
     }
 
-    /** Returns the sequences of instructions that one step executes: the same operation, or loads of one feature. */
+    private static CandidateStage compileBlockStage(
+            Program program, Signature signature, MemoryLayout layout, List<Step> setup) {
+        List<Step> preparation = new ArrayList<>();
+        BlockCompiler compiler = new BlockCompiler(
+                signature,
+                layout,
+                new WeightPanels(layout, preparation),
+                new SlotAllocator(program, layout, setup, preparation));
+        List<Step> steps = splitRuns(program.candidateStage()).stream()
+                .map(compiler::compileRun)
+                .toList();
+        int[] outputSlots = compiler.getFloatSlots(program.outputs().toArray());
+        return new CandidateStage(Step.joinSteps(preparation), Step.joinSteps(steps), BLOCK_ROW_COUNT, outputSlots);
+    }
+
+    private static CandidateStage compileRowStage(Program program, Signature signature, MemoryLayout layout) {
+        List<Step> preparation = new ArrayList<>();
+        List<Step> steps = new ArrayList<>();
+        splitRuns(program.candidateStage())
+                .forEach(
+                        new SingleRowCompiler(signature, layout, new WeightPanels(layout, preparation), steps)::addRun);
+        return new CandidateStage(
+                Step.joinSteps(preparation),
+                Step.joinSteps(steps),
+                1,
+                program.outputs().stream().map(layout::getSharedOffset).toArray());
+    }
+
+    /** Returns how many single rows take less time than one block, or 0 if their weights would be too large. */
+    private static int estimateRowsPerBlock(Program program) {
+        long blockCycles = 0;
+        long rowCycles = 1;
+        long weightCount = 0;
+        for (List<Instruction> run : splitRuns(program.candidateStage())) {
+            long resultCount = run.getFirst().getResults().length;
+            long factorCount = run.getFirst() instanceof Dense dense ? dense.factors().length : 0;
+            long blockIterationCount = factorCount * Math.ceilDiv(resultCount, BLOCK_PANEL_WIDTH);
+            long rowIterationCount = factorCount * Math.ceilDiv(resultCount, ROW_PANEL_WIDTH);
+            blockCycles += run.size() * (BLOCK_ELEMENT_CYCLES * resultCount + BLOCK_PANEL_CYCLES * blockIterationCount);
+            rowCycles += run.size() * (ROW_ELEMENT_CYCLES * resultCount + ROW_PANEL_CYCLES * rowIterationCount)
+                    + WEIGHT_LOAD_CYCLES * rowIterationCount;
+            weightCount += rowIterationCount * ROW_PANEL_WIDTH;
+        }
+        return weightCount > MAX_ROW_STAGE_WEIGHT_COUNT ? 0 : (int) (blockCycles / rowCycles);
+    }
+
+    /** Returns the sequences of instructions that one step executes: the same operation or weights, or loads of one feature. */
     private static List<List<Instruction>> splitRuns(List<Instruction> stage) {
         List<List<Instruction>> runs = new ArrayList<>();
         for (Instruction instruction : stage) {
@@ -70,6 +143,11 @@ public final class CompiledProgram {
             case Load load ->
                 next instanceof Load other
                         && other.input().feature().equals(load.input().feature());
+            case Dense dense ->
+                next instanceof Dense other
+                        && other.weights().equals(dense.weights())
+                        && Arrays.equals(other.rows(), dense.rows())
+                        && Arrays.equals(other.columns(), dense.columns());
             default -> false;
         };
     }
@@ -82,7 +160,7 @@ public final class CompiledProgram {
             for (InitialValue initial : initialValues) {
                 Workspace.writeElement(workspace.getBase() + initial.offset(), 0, initial.size(), initial.value());
             }
-            runSteps(setupSteps);
+            scorerSetup.run(workspace);
         }
 
         /** Writes output {@code o} of row {@code r} to {@code scores[o * batch.getRowCount() + r]}. */
@@ -97,32 +175,28 @@ public final class CompiledProgram {
 
         private void scoreTiles(TiledBatch batch, float[] scores) {
             int rowCount = batch.getRowCount();
+            CandidateStage stage = rowCount <= maxRowStageRowCount ? rowStage : blockStage;
             long undefinedRows = 0;
             for (int firstRow = 0; firstRow < rowCount; ) {
                 ColumnTile tile = batch.loadTile(firstRow, batch.getPreferredTileRowCount());
                 if (firstRow == 0) {
                     workspace.startBlock(tile, 0, 1, 0);
-                    runSteps(requestSteps);
+                    requestStage.run(workspace);
+                    stage.preparation.run(workspace);
                     // Row 0 stands for all.
                     undefinedRows = -workspace.undefinedRows;
                 }
-                for (int row = 0; row < tile.getRowCount(); row += BLOCK_ROW_COUNT) {
-                    workspace.startBlock(tile, row, Math.min(BLOCK_ROW_COUNT, tile.getRowCount() - row), undefinedRows);
-                    runSteps(blockSteps);
-                    copyOutputs(scores, firstRow + row, rowCount);
+                for (int row = 0; row < tile.getRowCount(); row += stage.rowCount) {
+                    workspace.startBlock(tile, row, Math.min(stage.rowCount, tile.getRowCount() - row), undefinedRows);
+                    stage.step.run(workspace);
+                    copyOutputs(stage.outputSlots, scores, firstRow + row, rowCount);
                     batch.reportProgress();
                 }
                 firstRow += tile.getRowCount();
             }
         }
 
-        private void runSteps(Step[] steps) {
-            for (Step step : steps) {
-                step.run(workspace);
-            }
-        }
-
-        private void copyOutputs(float[] scores, int firstRow, int batchRowCount) {
+        private void copyOutputs(int[] outputSlots, float[] scores, int firstRow, int batchRowCount) {
             int rowCount = workspace.rowCount;
             long undefinedRows = workspace.undefinedRows;
             for (int output = 0; output < outputSlots.length; output++) {

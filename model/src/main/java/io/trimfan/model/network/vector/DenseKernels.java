@@ -20,7 +20,7 @@ final class DenseKernels {
     /** The bytes of each slot that {@link #multiplyBlock} computes. */
     static final int BLOCK_STEP_SIZE = 2 * VECTOR_SIZE;
 
-    static final int REQUEST_PANEL_WIDTH = 4 * FLOATS.length();
+    static final int ROW_PANEL_WIDTH = 4 * FLOATS.length();
 
     private DenseKernels() {}
 
@@ -86,28 +86,57 @@ final class DenseKernels {
         high5.intoMemorySegment(ALL, result + VECTOR_SIZE, LITTLE_ENDIAN);
     }
 
-    /** Has one result per lane. {@code factors} has offsets from {@code base}. */
-    static void multiplyRequest(long base, int[] factors, long panel, long initial, long results) {
-        FloatVector sum0 = FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial), LITTLE_ENDIAN);
-        FloatVector sum1 =
-                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial) + VECTOR_SIZE, LITTLE_ENDIAN);
-        FloatVector sum2 =
-                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
-        FloatVector sum3 =
-                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initial) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
-        for (int k = 0; k < factors.length; k++) {
-            FloatVector factor = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + factors[k])));
+    /**
+     * Has one result per lane, and computes two products that share their weights, which hides the latency of the multiply-add.
+     * Both may be the same. The factors are offsets from {@code base}. The results of B are stored after those of A.
+     */
+    static void multiplyPair(
+            long base,
+            long panel,
+            int[] factorsA,
+            long initialA,
+            long resultsA,
+            int[] factorsB,
+            long initialB,
+            long resultsB) {
+        FloatVector sumA0 = FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialA), LITTLE_ENDIAN);
+        FloatVector sumA1 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialA) + VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sumA2 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialA) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sumA3 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialA) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sumB0 = FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialB), LITTLE_ENDIAN);
+        FloatVector sumB1 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialB) + VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sumB2 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialB) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+        FloatVector sumB3 =
+                FloatVector.fromMemorySegment(FLOATS, ALL, boundAddress(initialB) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
+        for (int k = 0; k < factorsA.length; k++) {
+            FloatVector factorA = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + factorsA[k])));
+            FloatVector factorB = FloatVector.broadcast(FLOATS, ALL.get(FLOAT, boundAddress(base + factorsB[k])));
             long weights = boundAddress(panel + 4L * VECTOR_SIZE * k);
-            sum0 = factor.fma(FloatVector.fromMemorySegment(FLOATS, ALL, weights, LITTLE_ENDIAN), sum0);
-            sum1 = factor.fma(FloatVector.fromMemorySegment(FLOATS, ALL, weights + VECTOR_SIZE, LITTLE_ENDIAN), sum1);
-            sum2 = factor.fma(
-                    FloatVector.fromMemorySegment(FLOATS, ALL, weights + 2L * VECTOR_SIZE, LITTLE_ENDIAN), sum2);
-            sum3 = factor.fma(
-                    FloatVector.fromMemorySegment(FLOATS, ALL, weights + 3L * VECTOR_SIZE, LITTLE_ENDIAN), sum3);
+            FloatVector weight = FloatVector.fromMemorySegment(FLOATS, ALL, weights, LITTLE_ENDIAN);
+            sumA0 = factorA.fma(weight, sumA0);
+            sumB0 = factorB.fma(weight, sumB0);
+            weight = FloatVector.fromMemorySegment(FLOATS, ALL, weights + VECTOR_SIZE, LITTLE_ENDIAN);
+            sumA1 = factorA.fma(weight, sumA1);
+            sumB1 = factorB.fma(weight, sumB1);
+            weight = FloatVector.fromMemorySegment(FLOATS, ALL, weights + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+            sumA2 = factorA.fma(weight, sumA2);
+            sumB2 = factorB.fma(weight, sumB2);
+            weight = FloatVector.fromMemorySegment(FLOATS, ALL, weights + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
+            sumA3 = factorA.fma(weight, sumA3);
+            sumB3 = factorB.fma(weight, sumB3);
         }
-        sum0.intoMemorySegment(ALL, boundAddress(results), LITTLE_ENDIAN);
-        sum1.intoMemorySegment(ALL, boundAddress(results) + VECTOR_SIZE, LITTLE_ENDIAN);
-        sum2.intoMemorySegment(ALL, boundAddress(results) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
-        sum3.intoMemorySegment(ALL, boundAddress(results) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
+        sumA0.intoMemorySegment(ALL, boundAddress(resultsA), LITTLE_ENDIAN);
+        sumA1.intoMemorySegment(ALL, boundAddress(resultsA) + VECTOR_SIZE, LITTLE_ENDIAN);
+        sumA2.intoMemorySegment(ALL, boundAddress(resultsA) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+        sumA3.intoMemorySegment(ALL, boundAddress(resultsA) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
+        sumB0.intoMemorySegment(ALL, boundAddress(resultsB), LITTLE_ENDIAN);
+        sumB1.intoMemorySegment(ALL, boundAddress(resultsB) + VECTOR_SIZE, LITTLE_ENDIAN);
+        sumB2.intoMemorySegment(ALL, boundAddress(resultsB) + 2L * VECTOR_SIZE, LITTLE_ENDIAN);
+        sumB3.intoMemorySegment(ALL, boundAddress(resultsB) + 3L * VECTOR_SIZE, LITTLE_ENDIAN);
     }
 }

@@ -17,12 +17,19 @@ import static io.trimfan.model.network.vector.Workspace.VECTOR_SIZE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.L2I;
 import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
+import io.trimfan.model.network.Operands;
 import io.trimfan.model.network.Operation;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The vector forms of {@link Operation}. {@code code} has four offsets from {@code base} per instruction: the result and three
@@ -31,6 +38,12 @@ import jdk.incubator.vector.VectorMask;
 final class ElementKernels {
     static final int INSTRUCTION_LENGTH = 4;
 
+    /** C2 does not narrow two int64 lanes on every processor. */
+    static final boolean COMPARES_INTEGERS = VECTOR_SIZE > 2 * Long.BYTES;
+
+    private static final VectorSpecies<Long> LONGS = FLOATS.withLanes(long.class);
+    private static final VectorSpecies<Integer> HALF_INTS =
+            VectorSpecies.of(int.class, VectorShape.forBitSize(FLOATS.vectorBitSize() / 2));
     private static final int ROUNDING_OFFSET_BITS = Float.floatToRawIntBits(ROUNDING_OFFSET);
 
     private ElementKernels() {}
@@ -136,6 +149,25 @@ final class ElementKernels {
                         .blend(Float.NaN, x.lt(0f))
                         .blend(Float.NEGATIVE_INFINITY, x.eq(0f))
                         .intoMemorySegment(ALL, resultSlot + offset, LITTLE_ENDIAN);
+            }
+        }
+    }
+
+    /** Equals {@link Operation#INTEGER_EQUAL}. Requires {@link #COMPARES_INTEGERS}. */
+    static void compareIntegers(long base, int[] code) {
+        for (int index = 0; index < code.length; index += INSTRUCTION_LENGTH) {
+            long resultSlot = boundAddress(base + code[index]);
+            long slotA = boundAddress(base + code[index + 1]);
+            long slotB = boundAddress(base + code[index + 2]);
+            for (int offset = 0; offset < FLOAT_SLOT_SIZE; offset += VECTOR_SIZE / 2) {
+                LongVector difference = LongVector.fromMemorySegment(LONGS, ALL, slotA + 2L * offset, LITTLE_ENDIAN)
+                        .lanewise(XOR, LongVector.fromMemorySegment(LONGS, ALL, slotB + 2L * offset, LITTLE_ENDIAN));
+                // Only 0 has no sign bit both as it is and negated.
+                IntVector isUnequal = (IntVector) difference
+                        .or(difference.neg())
+                        .lanewise(LSHR, Long.SIZE - 1)
+                        .convertShape(L2I, HALF_INTS, 0);
+                isUnequal.sub(1).and(Operands.ONE).intoMemorySegment(ALL, resultSlot + offset, LITTLE_ENDIAN);
             }
         }
     }

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class ElementSteps {
     private ElementSteps() {}
 
+    /** Whether {@code operation} has a vector kernel from floats to floats. */
     static boolean hasVectorKernel(Operation operation) {
         return findVectorStep(operation, new int[0]) != null;
     }
 
     /** {@code code} has the format of {@link ElementKernels}. A vector kernel computes whole slots, whatever the row count. */
     static Step createApplyStep(Operation operation, int[] code) {
+        if (operation == Operation.INTEGER_EQUAL && ElementKernels.COMPARES_INTEGERS) {
+            return workspace -> ElementKernels.compareIntegers(workspace.getBase(), code);
+        }
         Step step = findVectorStep(operation, code);
         return step != null ? step : createScalarStep(operation, code);
     }
@@ -51,9 +55,14 @@ final class ElementSteps {
         };
     }
 
-    /** {@code copies} has the target and the source of each float. */
-    static Step createCopyStep(int[] copies) {
-        return workspace -> RowKernels.copyFloats(workspace.getBase(), copies);
+    /** Returns a step that copies the floats at each {@code sources[i]} to consecutive floats at {@code targets[i]}. */
+    static Step createGatherStep(int[][] sources, int[] targets) {
+        return workspace -> {
+            long base = workspace.getBase();
+            for (int index = 0; index < targets.length; index++) {
+                RowKernels.gatherFloats(base, sources[index], base + targets[index]);
+            }
+        };
     }
 
     private static @Nullable Step findVectorStep(Operation operation, int[] code) {

@@ -8,9 +8,11 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.network.Input;
 import io.trimfan.model.network.Instruction.Load;
 import io.trimfan.model.network.ScalarType;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntBiFunction;
+import java.util.stream.IntStream;
 
 /** Reads elements of one feature from the tile. Each equals {@link Input#readValue}. */
 final class LoadStep implements Step {
@@ -24,11 +26,19 @@ final class LoadStep implements Step {
     /** Whether a slot holds the elements as the tile does. */
     private final boolean keepsBits;
 
+    /** Whether a slot has room for only one row. */
+    private final boolean isSingleRow;
+
+    /** Whether the feature has one value per batch, whose elements are in the order of the slots. */
+    private final boolean isContiguous;
+
     LoadStep(
             List<Load> loads,
             Signature signature,
             MemoryLayout layout,
-            ToIntBiFunction<Integer, ScalarType> slotAssigner) {
+            ToIntBiFunction<Integer, ScalarType> slotAssigner,
+            boolean isSingleRow) {
+        this.isSingleRow = isSingleRow;
         feature = loads.getFirst().input().feature();
         featureIndex = signature.indexOf(feature.name());
         inputs = loads.stream().map(Load::input).toArray(Input[]::new);
@@ -42,22 +52,33 @@ final class LoadStep implements Step {
                 && Arrays.stream(inputs)
                         .allMatch(input -> feature.type()
                                 == (input.type() == ScalarType.FLOAT ? ValueType.FLOAT32 : ValueType.INT64));
+        isContiguous = keepsBits
+                && !feature.scope().isPerCandidate()
+                && IntStream.range(0, slots.length)
+                        .allMatch(index -> elementIndexes[index] == elementIndexes[0] + index);
         firstColumn = layout.reserveColumns(inputs.length);
     }
 
     @Override
     public void run(Workspace workspace) {
         ColumnTile tile = workspace.getTile();
+        if (isContiguous && tile.getValueCount(featureIndex) == 1 && tryCopyValue(workspace)) {
+            return;
+        }
         if (workspace.firstRow == 0 && !feature.list()) {
             for (int index = 0; index < inputs.length; index++) {
                 workspace.columnAddresses[firstColumn + index] =
                         tile.getElementAddress(featureIndex, elementIndexes[index]);
             }
         }
-        if (!feature.scope().isPerCandidate()) {
-            convertRows(workspace, tile.getValueCount(featureIndex), 0);
-        } else if (keepsBits && tile.getValueCount(featureIndex) == tile.getRowCount()) {
+        boolean isPerCandidate = feature.scope().isPerCandidate();
+        boolean copiesBits = keepsBits && tile.getValueCount(featureIndex) == (isPerCandidate ? tile.getRowCount() : 1);
+        if (copiesBits && isSingleRow) {
+            copyRow(workspace);
+        } else if (copiesBits) {
             copyRows(workspace);
+        } else if (!isPerCandidate) {
+            convertRows(workspace, tile.getValueCount(featureIndex), 0);
         } else {
             int wordIndex = workspace.firstRow / Long.SIZE;
             long word = tile.getPresenceWord(featureIndex, wordIndex);
@@ -67,6 +88,29 @@ final class LoadStep implements Step {
                 firstValue += Long.bitCount(tile.getPresenceWord(featureIndex, earlierWord));
             }
             convertRows(workspace, presence, firstValue);
+        }
+    }
+
+    /** Returns false unless the tile has the elements next to each other. */
+    private boolean tryCopyValue(Workspace workspace) {
+        int byteWidth = feature.type().getByteWidth();
+        long byteCount = (long) slots.length * byteWidth;
+        long first = workspace.getTile().getElementAddress(featureIndex, elementIndexes[0]);
+        long last = workspace.getTile().getElementAddress(featureIndex, elementIndexes[slots.length - 1]);
+        if (last + byteWidth - first != byteCount) {
+            return false;
+        }
+        MemorySegment.copy(NativeMemory.ALL, first, NativeMemory.ALL, workspace.getBase() + slots[0], byteCount);
+        return true;
+    }
+
+    private void copyRow(Workspace workspace) {
+        int byteWidth = feature.type().getByteWidth();
+        long base = workspace.getBase();
+        for (int index = 0; index < slots.length; index++) {
+            long value = Workspace.readElement(
+                    workspace.columnAddresses[firstColumn + index], workspace.firstRow, byteWidth);
+            Workspace.writeElement(base + slots[index], 0, byteWidth, value);
         }
     }
 

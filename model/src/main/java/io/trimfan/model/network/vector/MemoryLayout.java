@@ -9,11 +9,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Assigns the offsets in a {@link Workspace}'s memory.
  *
- * <p>The variables of the request stage come first, in the order of their computation. So a vector kernel may write
+ * <p>The variables that hold one row come first, in the order of their computation. So a vector kernel may write
  * beyond its last result: it overwrites only variables that are still to be computed.
  */
 final class MemoryLayout {
@@ -23,16 +24,19 @@ final class MemoryLayout {
     private final List<InitialValue> initialValues = new ArrayList<>();
     private final Map<Integer, Integer> offsetByConstant = new HashMap<>();
     private final int[] offsetByVariable;
-    private int requestVariablesSize;
+    private int rowVariablesSize;
     private int size;
     private int columnCount;
 
-    MemoryLayout(Program program) {
+    /** {@code hasRowStage} is whether the candidate stage is also compiled for a single row. */
+    MemoryLayout(Program program, boolean hasRowStage) {
         offsetByVariable = new int[program.variableCount()];
-        int variableCount = program.requestStage().stream()
+        int variableCount = Stream.concat(
+                        program.requestStage().stream(),
+                        hasRowStage ? program.candidateStage().stream() : Stream.empty())
                 .mapToInt(instruction -> instruction.getResults().length)
                 .sum();
-        size = variableCount * Long.BYTES + RequestCompiler.MAX_VECTOR_SIZE;
+        size = variableCount * Long.BYTES + SingleRowCompiler.MAX_VECTOR_SIZE;
     }
 
     int getSize() {
@@ -72,14 +76,14 @@ final class MemoryLayout {
         offsetByConstant.put(constant.result(), addValue(Long.BYTES, constant.value()));
     }
 
-    int assignRequestVariable(int variable, ScalarType type) {
-        int offset = requestVariablesSize;
-        requestVariablesSize += Workspace.getElementSize(type);
+    int assignRowVariable(int variable, ScalarType type) {
+        int offset = rowVariablesSize;
+        rowVariablesSize += Workspace.getElementSize(type);
         offsetByVariable[Operands.getVariableIndex(variable)] = offset;
         return offset;
     }
 
-    /** Returns the offset of the one value of a literal, or of a variable of the request stage. */
+    /** Returns the offset of the one value of a literal, or of a variable that {@link SingleRowCompiler} has assigned. */
     int getSharedOffset(int operand) {
         if (Operands.isLiteral(operand)) {
             return offsetByConstant.computeIfAbsent(operand, _ -> addValue(Float.BYTES, operand));

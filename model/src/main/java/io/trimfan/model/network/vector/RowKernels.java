@@ -24,9 +24,11 @@ final class RowKernels {
             long result = base + code[index];
             long a = base + code[index + 1];
             long b = base + code[index + 2];
-            // Masks of ID lists, membership tests and embeddings have many of these instructions.
+            // A single row's sums, masks of ID lists and embeddings have many of these instructions.
             switch (operation) {
                 case INTEGER_EQUAL -> compareEqual(result, a, b, rowCount);
+                case ADD -> addFloats(result, a, b, rowCount);
+                case MULTIPLY_ADD -> addProducts(result, a, b, base + code[index + 3], rowCount);
                 case INTEGER_ADD -> addIntegers(result, a, b, rowCount);
                 case INTEGER_MAX -> findMaxima(result, a, b, rowCount);
                 case TO_INTEGER -> undefinedRows |= truncateFloats(result, a, rowCount);
@@ -61,9 +63,11 @@ final class RowKernels {
         }
     }
 
-    static void copyFloats(long base, int[] copies) {
-        for (int index = 0; index < copies.length; index += 2) {
-            writeFloatBits(base + copies[index], 0, ALL.get(INT, boundAddress(base + copies[index + 1])));
+    /** Copies the floats at the offsets {@code sources} from {@code base} to consecutive floats at {@code target}. */
+    static void gatherFloats(long base, int[] sources, long target) {
+        long first = boundAddress(target);
+        for (int index = 0; index < sources.length; index++) {
+            ALL.set(INT, first + (long) index * Float.BYTES, ALL.get(INT, boundAddress(base + sources[index])));
         }
     }
 
@@ -107,6 +111,21 @@ final class RowKernels {
         }
     }
 
+    private static void addFloats(long result, long a, long b, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            writeFloatBits(result, row, Float.floatToRawIntBits(readFloat(a, row) + readFloat(b, row)));
+        }
+    }
+
+    private static void addProducts(long result, long a, long b, long c, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            writeFloatBits(
+                    result,
+                    row,
+                    Float.floatToRawIntBits(Math.fma(readFloat(a, row), readFloat(b, row), readFloat(c, row))));
+        }
+    }
+
     private static void addIntegers(long result, long a, long b, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
             writeInteger(result, row, readInteger(a, row) + readInteger(b, row));
@@ -122,7 +141,7 @@ final class RowKernels {
     private static long truncateFloats(long result, long a, int rowCount) {
         long undefinedRows = 0;
         for (int row = 0; row < rowCount; row++) {
-            float value = Operation.toFloat(readElement(a, row, Float.BYTES));
+            float value = readFloat(a, row);
             if (Operation.fitsInteger(value)) {
                 writeInteger(result, row, (long) value);
             } else {
@@ -146,6 +165,10 @@ final class RowKernels {
             writeInteger(result, row, index);
         }
         return undefinedRows;
+    }
+
+    private static float readFloat(long slot, int row) {
+        return Operation.toFloat(readElement(slot, row, Float.BYTES));
     }
 
     private static long readInteger(long slot, int row) {

@@ -3,6 +3,7 @@ package io.trimfan.model.network.vector;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.network.Input;
+import io.trimfan.model.network.Matrix;
 import io.trimfan.model.network.Operands;
 import io.trimfan.model.network.Operation;
 import io.trimfan.model.network.Program;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 /** Creates a program that takes every branch of every kernel, so that a later model does not deoptimize one. */
 public final class WarmUpProgram {
     private static final int REPETITION_COUNT = 3;
-    private static final int COLUMN_COUNT = DenseKernels.REQUEST_PANEL_WIDTH + 1;
+    private static final int COLUMN_COUNT = DenseKernels.ROW_PANEL_WIDTH + 1;
 
     private final ProgramBuilder builder = new ProgramBuilder();
     private final IntStream.Builder results = IntStream.builder();
@@ -67,11 +68,11 @@ public final class WarmUpProgram {
             int[] factors = IntStream.range(0, factorCount)
                     .map(index -> floats[index % floats.length])
                     .toArray();
-            Arrays.stream(builder.multiplyMatrix(
-                            new int[COLUMN_COUNT],
-                            factors,
-                            builder.createMatrix(createOnes(factorCount), COLUMN_COUNT)))
-                    .forEach(results);
+            Matrix weights = builder.createMatrix(createOnes(factorCount), COLUMN_COUNT);
+            for (int product = 0; product < (factorCount == 1 ? REPETITION_COUNT : 1); product++) {
+                Arrays.stream(builder.multiplyMatrix(new int[COLUMN_COUNT], factors, weights))
+                        .forEach(results);
+            }
         }
         Arrays.stream(builder.lookUpRow(builder.createMatrix(createOnes(2), COLUMN_COUNT), integer))
                 .forEach(results);

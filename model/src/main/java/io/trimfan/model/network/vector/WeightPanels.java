@@ -51,22 +51,30 @@ final class WeightPanels {
         boolean isLiteral = dense.weights().isLiteral();
         MemorySegment literals = NativeMemory.allocateAligned(isLiteral ? byteCount : 0);
         int offset = isLiteral ? 0 : layout.reserveAligned(byteCount);
-        IntStream.Builder copies = IntStream.builder();
+        // One gather per row of a panel leaves out the padding.
+        int[][] sources = new int[isLiteral ? 0 : byteCount / Float.BYTES / panelWidth][];
         for (int k = 0; k < rows.length; k++) {
             for (int j = 0; j < columns.length; j++) {
-                int target = ((j / panelWidth * rows.length + k) * panelWidth + j % panelWidth) * Float.BYTES;
+                int panelRow = j / panelWidth * rows.length + k;
                 int operand = dense.weights().getOperand(rows[k], columns[j]);
                 if (isLiteral) {
-                    literals.set(NativeMemory.INT, target, operand);
+                    literals.set(
+                            NativeMemory.INT, ((long) panelRow * panelWidth + j % panelWidth) * Float.BYTES, operand);
                 } else {
-                    copies.add(offset + target).add(layout.getSharedOffset(operand));
+                    if (j % panelWidth == 0) {
+                        sources[panelRow] = new int[Math.min(panelWidth, columns.length - j)];
+                    }
+                    sources[panelRow][j % panelWidth] = layout.getSharedOffset(operand);
                 }
             }
         }
         if (isLiteral) {
             return _ -> literals.address();
         }
-        requestSteps.add(ElementSteps.createCopyStep(copies.build().toArray()));
+        int[] targets = IntStream.range(0, sources.length)
+                .map(panelRow -> offset + panelRow * panelWidth * Float.BYTES)
+                .toArray();
+        requestSteps.add(ElementSteps.createGatherStep(sources, targets));
         return workspace -> workspace.getBase() + offset;
     }
 }

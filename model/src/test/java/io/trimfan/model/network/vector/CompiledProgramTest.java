@@ -4,6 +4,7 @@ import static io.trimfan.model.testing.ScoreAssertions.computeReferenceScores;
 import static io.trimfan.model.testing.ScoreAssertions.computeVectorScores;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import io.trimfan.core.column.RandomValues;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -11,6 +12,8 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.Network;
 import io.trimfan.model.network.Input;
+import io.trimfan.model.network.Instruction;
+import io.trimfan.model.network.Matrix;
 import io.trimfan.model.network.Operands;
 import io.trimfan.model.network.Operation;
 import io.trimfan.model.network.ProgramBuilder;
@@ -112,12 +115,17 @@ class CompiledProgramTest {
         for (int seed = 0; seed < 30; seed++) {
             Network network = createRandomNetwork(new Random(seed));
             BatchScorer scorer = CompiledModel.compile(network).createScorer();
+            CompiledProgram.Scorer rowScorer =
+                    new CompiledProgram(network.getProgram(), network.getSignature(), Integer.MAX_VALUE).createScorer();
             for (int rowCount : seed == 0 ? List.of(1100) : ROW_COUNTS) {
                 List<Map<String, FeatureValue>> rows =
                         new RandomValues(seed + rowCount, 0.3).generateRows(network.getSignature(), rowCount);
                 float[] expected = computeReferenceScores(network, rows);
                 assertThat(computeVectorScores(network, scorer, rows))
                         .as("seed=%d, rowCount=%d", seed, rowCount)
+                        .isEqualTo(expected);
+                assertThat(computeVectorScores(network, rowScorer::scoreBatch, rows))
+                        .as("one row at a time, seed=%d, rowCount=%d", seed, rowCount)
                         .isEqualTo(expected);
                 scoreCount += expected.length;
                 finiteCount += (int) IntStream.range(0, expected.length)
@@ -126,6 +134,68 @@ class CompiledProgramTest {
             }
         }
         assertThat(finiteCount).isGreaterThan(scoreCount / 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Scope.class,
+            names = {"USER", "CANDIDATE"})
+    void productsWithTheSameWeightsEqualInterpreter(Scope scope) {
+        Random random = new Random(1);
+        int width = DenseKernels.ROW_PANEL_WIDTH + 3;
+        Feature feature = Feature.of("items", scope, ValueType.FLOAT32).withDimension(3 * width);
+        Matrix weights = builder.createMatrix(
+                random.doubles(width * width, -0.1, 0.1)
+                        .mapToInt(weight -> Operands.ofFloat((float) weight))
+                        .toArray(),
+                width);
+        int[][] items = new int[3][];
+        Arrays.setAll(
+                items,
+                item -> IntStream.range(item * width, (item + 1) * width)
+                        .map(index -> addInput(builder, new Input(feature, index, ScalarType.FLOAT, 0, null)))
+                        .toArray());
+        // Three independent products, and then two that each read the preceding one.
+        Arrays.setAll(items, item -> builder.multiplyMatrix(new int[width], items[item], weights));
+        for (int step = 0; step < 2; step++) {
+            items[2] = builder.multiplyMatrix(new int[width], items[2], weights);
+        }
+        Network network = createNetwork(builder, Ints.concat(items));
+        List<Map<String, FeatureValue>> rows = List.of(Map.of(
+                "items",
+                FeatureValue.ofDoubles(
+                        feature, random.doubles(3L * width, -1, 1).toArray())));
+
+        BatchScorer scorer =
+                new CompiledProgram(network.getProgram(), network.getSignature(), 1).createScorer()::scoreBatch;
+
+        assertThat(computeVectorScores(network, scorer, rows)).isEqualTo(computeReferenceScores(network, rows));
+    }
+
+    @Test
+    void countsOfBooleansAreFloatsOnlyWhileExact() {
+        int input = addInput(builder, new Input(BITS, 0, ScalarType.INTEGER, 0, null));
+        int one = builder.convertBoolean(builder.applyOperation(Operation.INTEGER_EQUAL, input, builder.addInteger(7)));
+        int largest = builder.applyOperation(Operation.INTEGER_ADD, one, builder.addInteger((1 << 24) - 1));
+        // 2^24 + 1 is not a float32.
+        int beyond = builder.applyOperation(Operation.INTEGER_ADD, largest, one);
+        int difference = builder.applyOperation(Operation.INTEGER_SUBTRACT, beyond, largest);
+        int minimum = builder.applyOperation(
+                Operation.INTEGER_MIN,
+                builder.applyOperation(Operation.INTEGER_SUBTRACT, builder.addInteger(0), one),
+                one);
+        Network network = createNetwork(builder, toFloat(builder, difference), toFloat(builder, minimum));
+
+        assertThat(computeReferenceScores(network, List.of(Map.of("bits", FeatureValue.ofLongs(BITS, 7, 0, 0)))))
+                .isEqualTo(new float[] {1, -1});
+        assertThat(computeReferenceScores(network, List.of(Map.of("bits", FeatureValue.ofLongs(BITS, 8, 0, 0)))))
+                .isEqualTo(new float[] {0, 0});
+        assertThat(createNetwork(builder, toFloat(builder, largest))
+                        .getProgram()
+                        .candidateStage())
+                .filteredOn(Instruction.Apply.class::isInstance)
+                .map(instruction -> ((Instruction.Apply) instruction).operation())
+                .containsExactly(Operation.INTEGER_EQUAL, Operation.ADD);
     }
 
     private static Network createRandomNetwork(Random random) {

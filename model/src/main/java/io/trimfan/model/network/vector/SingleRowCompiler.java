@@ -1,11 +1,12 @@
 package io.trimfan.model.network.vector;
 
 import static io.trimfan.model.network.ScalarType.FLOAT;
-import static io.trimfan.model.network.vector.DenseKernels.REQUEST_PANEL_WIDTH;
+import static io.trimfan.model.network.vector.DenseKernels.ROW_PANEL_WIDTH;
 import static io.trimfan.model.network.vector.Workspace.BLOCK_ROW_COUNT;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.model.network.Instruction;
 import io.trimfan.model.network.Instruction.Apply;
@@ -26,13 +27,17 @@ import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/** Compiles the request stage. It has one row, so the lanes of a vector are independent instructions. */
-final class RequestCompiler {
+/** Compiles a stage for one row, so the lanes of a vector are independent instructions. */
+final class SingleRowCompiler {
     /** The most bytes that one kernel iteration reads or writes. */
-    static final int MAX_VECTOR_SIZE = Math.max(REQUEST_PANEL_WIDTH, BLOCK_ROW_COUNT) * Float.BYTES;
+    static final int MAX_VECTOR_SIZE = Math.max(ROW_PANEL_WIDTH, BLOCK_ROW_COUNT) * Float.BYTES;
 
     /** Below this many independent instructions, copying operands and calling a kernel costs more than scalar code. */
     private static final int MIN_AVERAGE_GROUP_SIZE = 4;
+
+    /** The offsets of one matrix product, with those of the initial values by panel. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record Product(int[] factors, int[] initialOffsets, int firstResult) {}
 
     private final Signature signature;
     private final MemoryLayout layout;
@@ -41,12 +46,13 @@ final class RequestCompiler {
     private final Map<ImmutableIntArray, Integer> offsetByLiterals = new HashMap<>();
     private final List<Integer> bufferOffsets = new ArrayList<>();
 
-    // The operands of the next step that are not consecutive in memory, and the copies that make them so.
+    // The operands of the next step that are not consecutive in memory, and the offsets that each buffer is filled
+    // from.
     private final Map<ImmutableIntArray, Integer> bufferByOperands = new HashMap<>();
-    private IntStream.Builder copies = IntStream.builder();
+    private final List<int[]> bufferSources = new ArrayList<>();
 
     /** Appends to {@code steps}. */
-    RequestCompiler(Signature signature, MemoryLayout layout, WeightPanels panels, List<Step> steps) {
+    SingleRowCompiler(Signature signature, MemoryLayout layout, WeightPanels panels, List<Step> steps) {
         this.signature = signature;
         this.layout = layout;
         this.panels = panels;
@@ -58,9 +64,14 @@ final class RequestCompiler {
             case Constant constant -> layout.addConstant(constant);
             case Load _ ->
                 steps.add(new LoadStep(
-                        Lists.transform(run, Load.class::cast), signature, layout, layout::assignRequestVariable));
+                        Lists.transform(run, Load.class::cast),
+                        signature,
+                        layout,
+                        layout::assignRowVariable,
+                        /* isSingleRow= */ true));
             case Apply apply -> addApplies(apply.operation(), Lists.transform(run, Apply.class::cast));
-            case Dense dense -> addDense(dense);
+            case Dense _ ->
+                splitIndependentGroups(Lists.transform(run, Dense.class::cast)).forEach(this::addProducts);
             case Lookup lookup ->
                 steps.add(ElementSteps.createLookupStep(
                         lookup, layout.getSharedOffset(lookup.index()), assignFloats(lookup.results())));
@@ -75,7 +86,7 @@ final class RequestCompiler {
         }
         IntStream.Builder code = IntStream.builder();
         for (Apply apply : run) {
-            code.add(layout.assignRequestVariable(apply.result(), operation.getResultType()));
+            code.add(layout.assignRowVariable(apply.result(), operation.getResultType()));
             apply.forEachOperand(operand -> code.add(layout.getSharedOffset(operand)));
         }
         steps.add(ElementSteps.createScalarStep(operation, code.build().toArray()));
@@ -92,29 +103,44 @@ final class RequestCompiler {
         addVectorStep(ElementSteps.createApplyStep(operation, code.build().toArray()));
     }
 
-    private void addDense(Dense dense) {
-        ToLongFunction<Workspace> weights = panels.locatePanels(dense, REQUEST_PANEL_WIDTH);
-        int[] factors =
-                Arrays.stream(dense.factors()).map(layout::getSharedOffset).toArray();
-        int[] initial = dense.initial();
-        int[] initialOffsets = IntStream.iterate(
-                        0, first -> first < initial.length, first -> first + REQUEST_PANEL_WIDTH)
-                .map(first -> locateVector(
-                        Arrays.copyOfRange(initial, first, Math.min(first + REQUEST_PANEL_WIDTH, initial.length))))
-                .toArray();
-        int firstResult = assignFloats(dense.results())[0];
-        long panelRowSize = (long) REQUEST_PANEL_WIDTH * Float.BYTES;
+    /** The products of {@code group} have the same weights, as for the items of a sequence. */
+    private void addProducts(List<Dense> group) {
+        ToLongFunction<Workspace> weights = panels.locatePanels(group.getFirst(), ROW_PANEL_WIDTH);
+        Product[] products = group.stream().map(this::locateProduct).toArray(Product[]::new);
+        long panelRowSize = (long) ROW_PANEL_WIDTH * Float.BYTES;
         addVectorStep(workspace -> {
             long base = workspace.getBase();
-            for (int panel = 0; panel < initialOffsets.length; panel++) {
-                DenseKernels.multiplyRequest(
-                        base,
-                        factors,
-                        weights.applyAsLong(workspace) + panel * panelRowSize * factors.length,
-                        base + initialOffsets[panel],
-                        base + firstResult + panel * panelRowSize);
+            // A panel stays in the L1 cache for all products. The last panel is first, because it overwrites the next
+            // product's results.
+            for (int panel = products[0].initialOffsets.length - 1; panel >= 0; panel--) {
+                long panelAddress = weights.applyAsLong(workspace) + panel * panelRowSize * products[0].factors.length;
+                for (int index = 0; index < products.length; index += 2) {
+                    Product a = products[index];
+                    Product b = products[Math.min(index + 1, products.length - 1)];
+                    DenseKernels.multiplyPair(
+                            base,
+                            panelAddress,
+                            a.factors,
+                            base + a.initialOffsets[panel],
+                            base + a.firstResult + panel * panelRowSize,
+                            b.factors,
+                            base + b.initialOffsets[panel],
+                            base + b.firstResult + panel * panelRowSize);
+                }
             }
         });
+    }
+
+    private Product locateProduct(Dense dense) {
+        int[] initial = dense.initial();
+        int[] initialOffsets = IntStream.iterate(0, first -> first < initial.length, first -> first + ROW_PANEL_WIDTH)
+                .map(first -> locateVector(
+                        Arrays.copyOfRange(initial, first, Math.min(first + ROW_PANEL_WIDTH, initial.length))))
+                .toArray();
+        return new Product(
+                Arrays.stream(dense.factors()).map(layout::getSharedOffset).toArray(),
+                initialOffsets,
+                assignFloats(dense.results())[0]);
     }
 
     /** Returns an offset at which the next {@link #addVectorStep} finds {@code operands} in consecutive lanes. */
@@ -134,17 +160,16 @@ final class RequestCompiler {
             }
             buffer = bufferOffsets.get(bufferByOperands.size());
             bufferByOperands.put(key, buffer);
-            for (int lane = 0; lane < offsets.length; lane++) {
-                copies.add(buffer + lane * Float.BYTES).add(offsets[lane]);
-            }
+            bufferSources.add(offsets);
         }
         return buffer;
     }
 
     private void addVectorStep(Step step) {
         if (!bufferByOperands.isEmpty()) {
-            steps.add(ElementSteps.createCopyStep(copies.build().toArray()));
-            copies = IntStream.builder();
+            steps.add(ElementSteps.createGatherStep(
+                    bufferSources.toArray(int[][]::new), Ints.toArray(bufferOffsets.subList(0, bufferSources.size()))));
+            bufferSources.clear();
             bufferByOperands.clear();
         }
         steps.add(step);
@@ -152,25 +177,32 @@ final class RequestCompiler {
 
     private int[] assignFloats(int[] variables) {
         return Arrays.stream(variables)
-                .map(variable -> layout.assignRequestVariable(variable, FLOAT))
+                .map(variable -> layout.assignRowVariable(variable, FLOAT))
                 .toArray();
     }
 
     /** Returns consecutive parts of {@code run}, in each of which no instruction reads the result of another. */
-    private static List<List<Apply>> splitIndependentGroups(List<Apply> run) {
-        List<List<Apply>> groups = new ArrayList<>();
+    private static <T extends Instruction> List<List<T>> splitIndependentGroups(List<T> run) {
+        List<List<T>> groups = new ArrayList<>();
         Set<Integer> results = new HashSet<>();
-        for (Apply apply : run) {
-            if (groups.isEmpty()
-                    || results.contains(apply.a())
-                    || results.contains(apply.b())
-                    || results.contains(apply.c())) {
+        for (T instruction : run) {
+            if (groups.isEmpty() || readsAny(instruction, results)) {
                 groups.add(new ArrayList<>());
                 results = new HashSet<>();
             }
-            groups.getLast().add(apply);
-            results.add(apply.result());
+            groups.getLast().add(instruction);
+            results.addAll(Ints.asList(instruction.getResults()));
         }
         return groups;
+    }
+
+    /** The weights of a run of products precede all of it, so they need no check. */
+    private static boolean readsAny(Instruction instruction, Set<Integer> variables) {
+        IntStream operands = switch (instruction) {
+            case Apply apply -> IntStream.of(apply.a(), apply.b(), apply.c());
+            case Dense dense -> IntStream.concat(Arrays.stream(dense.initial()), Arrays.stream(dense.factors()));
+            default -> throw new IllegalArgumentException("the instruction is neither an Apply nor a Dense");
+        };
+        return operands.anyMatch(variables::contains);
     }
 }
