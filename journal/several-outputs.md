@@ -13,5 +13,11 @@ candidate. The responses of models with one output had to keep their bytes, and 
 | The feature log | An entry per output, with an added key (chosen), or a nested object | Readers of format 1 keep working, and `unnest(_scores)` gives one row per score as before. |
 | Canary analysis | Checks per output (chosen), or of all scores pooled | Pooled, one broken head of 12 moves the distance by at most 1/12, under the limit of 0.25. |
 
+**Memory.** A root reserved 4 bytes per candidate and partition for scores. At 256 outputs, 20,000 candidates and 40 partitions, one
+request would hold 819 MB unaccounted. It now reserves by the outputs of each partition's last result, so only the requests before a
+version's first result are underestimated.
+
 **Earlier releases.** A root's registration has no release, and earlier readers refuse unknown keys in it. So the commands ask each root
 for `/v1/capabilities`, which an earlier one lacks. A leaf also withdraws such a version from a connection of protocol version 7 or less.
+With real processes of commit 6331c605: with its root, `model deploy` refused and named the root. With its leaf, the command named the leaf
+and its import error, and the partition was `UNAVAILABLE`. With its root started after the deployment, the partition was `UNAVAILABLE`.

@@ -227,6 +227,12 @@ public final class LeafSession implements MovableLinkListener {
         }
         LoadedModel model = state.activeModel();
         if (previous == null || !Objects.equals(model, previous.activeModel())) {
+            if (model != null && !isReadableByRoot(model)) {
+                logger.warn(
+                        "{} has several outputs, so it is withdrawn from a root of protocol version {}; upgrade that root",
+                        model.getName(),
+                        protocolVersion);
+            }
             getLink().send(model == null || !isReadableByRoot(model) ? new Withdrawal() : model.getAnnouncement());
         }
         LoadedModel standby = state.standbyModel();

@@ -8,9 +8,11 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
+import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RecentRowSize;
 import io.trimfan.root.scoring.ScoreQuery;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,9 @@ public final class RequestPermit implements Permit {
     @GuardedBy("this")
     private boolean needsSample;
 
+    @GuardedBy("this")
+    private int extraOutputCount;
+
     RequestPermit(AdmissionController controller, RowMemory rowMemory) {
         this.controller = controller;
         admissionNanos = controller.getNanoTime();
@@ -107,13 +112,23 @@ public final class RequestPermit implements Permit {
         return hasLargeRows;
     }
 
+    /** Call before {@link #start}, so that the reserved memory covers the scores of models with several outputs. */
+    public synchronized void expectOutputs(List<String> partitions) {
+        extraOutputCount = rowMemory.getOutputCounts().countExtraOutputs(partitions);
+    }
+
+    public void recordOutputs(List<PartitionResult> results) {
+        rowMemory.getOutputCounts().recordResults(results);
+    }
+
     /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
     public synchronized void start(ScoreQuery query, int partitionCount, Catalog catalog) {
         int candidateCount = query.candidateIds().length;
         // Both bytes and CPU time are about proportional to the number of scores.
         long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
         long timeoutNanos = query.timeout().toNanos();
-        Reservation memory = rowMemory.reserveEstimate(rowSize, catalog, candidateCount, partitionCount);
+        Reservation memory =
+                rowMemory.reserveEstimate(rowSize, catalog, candidateCount, partitionCount + extraOutputCount);
         needsSample = rowMemory.needsSample(rowSize, candidateCount);
         if (!controller.tryStartRequest(cost)) {
             memory.close();
@@ -136,12 +151,14 @@ public final class RequestPermit implements Permit {
 
     /** Reserves for {@code candidateCount} rows like those of {@code sample}, or throws {@link Code#RESOURCE_EXHAUSTED}. */
     public synchronized void reserveBySample(FetchedRows sample, int candidateCount) {
-        rowMemory.reserveBySample(rowSize, requireNonNull(share).memory, sample, candidateCount, share.partitionCount);
+        rowMemory.reserveBySample(
+                rowSize, requireNonNull(share).memory, sample, candidateCount, share.partitionCount + extraOutputCount);
     }
 
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
     public synchronized void reserveRows(FetchedRows user, FetchedRows candidates) {
-        rowMemory.reserveRows(rowSize, requireNonNull(share).memory, user, candidates, share.partitionCount);
+        rowMemory.reserveRows(
+                rowSize, requireNonNull(share).memory, user, candidates, share.partitionCount + extraOutputCount);
     }
 
     /** Call just before the request sends its first frames. Throws {@link Code#RESOURCE_EXHAUSTED} if the link is congested. */

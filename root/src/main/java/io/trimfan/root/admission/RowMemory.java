@@ -22,6 +22,7 @@ final class RowMemory {
     private record CatalogRowSize(Catalog catalog, long byteCount) {}
 
     private final MemoryBudget budget;
+    private final OutputCounts outputCounts = new OutputCounts();
 
     /** The mean row size of the last request, which stands in for that of a connection's first one. */
     private volatile long lastRowBytes;
@@ -33,6 +34,10 @@ final class RowMemory {
 
     RowMemory(MemoryBudget budget) {
         this.budget = budget;
+    }
+
+    OutputCounts getOutputCounts() {
+        return outputCounts;
     }
 
     /** Whether a request may have large rows, and its connection has had no comparable request to estimate them from. */
@@ -49,21 +54,17 @@ final class RowMemory {
     }
 
     /** Reserves what a request is likely to need. An estimate alone refuses no request on an idle root. */
-    Reservation reserveEstimate(RecentRowSize rowSize, Catalog catalog, int candidateCount, int partitionCount) {
+    Reservation reserveEstimate(RecentRowSize rowSize, Catalog catalog, int candidateCount, int outputCount) {
         long rowBytes = estimateRowBytes(rowSize, catalog, candidateCount);
         Reservation reservation = budget.openReservation();
         resizeReservation(
-                reservation, Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount)));
+                reservation, Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, outputCount)));
         return reservation;
     }
 
     /** Corrects the estimate by a {@code sample} of the request's rows, unless the store has returned none of them. */
     void reserveBySample(
-            RecentRowSize rowSize,
-            Reservation reservation,
-            FetchedRows sample,
-            int candidateCount,
-            int partitionCount) {
+            RecentRowSize rowSize, Reservation reservation, FetchedRows sample, int candidateCount, int outputCount) {
         long[] rowSizes = IntStream.range(0, sample.getCount())
                 .filter(index -> !sample.failedIndexes().get(index))
                 .mapToLong(index -> sample.byteSizes()[index])
@@ -75,22 +76,18 @@ final class RowMemory {
             rowSize.recordRequest(Arrays.stream(rowSizes, 0, keptCount).sum() / keptCount, candidateCount);
         }
         long rowBytes = rowSize.estimateBytes(candidateCount, lastRowBytes);
-        long byteCount = Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, partitionCount));
+        long byteCount = Math.min(budget.getCapacity(), computeBytes(rowBytes, candidateCount, outputCount));
         resizeReservation(reservation, Math.max(reservation.getByteCount(), byteCount));
     }
 
     void reserveRows(
-            RecentRowSize rowSize,
-            Reservation reservation,
-            FetchedRows user,
-            FetchedRows candidates,
-            int partitionCount) {
+            RecentRowSize rowSize, Reservation reservation, FetchedRows user, FetchedRows candidates, int outputCount) {
         long candidateBytes = candidates.sumByteSizes();
         long meanRowBytes = candidateBytes / Math.max(1, candidates.getCount());
         rowSize.recordRequest(meanRowBytes, candidates.getCount());
         lastRowBytes = meanRowBytes;
         maxRowBytes.accumulateAndGet(meanRowBytes, Math::max);
-        long byteCount = computeBytes(user.sumByteSizes() + candidateBytes, candidates.getCount(), partitionCount);
+        long byteCount = computeBytes(user.sumByteSizes() + candidateBytes, candidates.getCount(), outputCount);
         if (byteCount > budget.getCapacity()) {
             throw new TrimfanException(
                     Code.TOO_LARGE,
@@ -129,9 +126,9 @@ final class RowMemory {
         return size.byteCount;
     }
 
-    private static long computeBytes(long rowBytes, int candidateCount, int partitionCount) {
+    private static long computeBytes(long rowBytes, int candidateCount, int outputCount) {
         return rowBytes
                 + 2 * Math.max(0, rowBytes - WORKER_BUFFER_BYTES)
-                + (long) Float.BYTES * candidateCount * partitionCount;
+                + (long) Float.BYTES * candidateCount * outputCount;
     }
 }

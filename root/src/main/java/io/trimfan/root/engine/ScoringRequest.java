@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
@@ -91,6 +92,7 @@ final class ScoringRequest implements FanOut.Listener {
     void submit() {
         runStep(() -> {
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
+            permit.expectOutputs(Lists.transform(targets, PartitionTarget::partition));
             permit.start(query, targets.size(), context.view().getCatalog());
             long submitNanos = getNanoTime();
             getWorker()
@@ -327,6 +329,7 @@ final class ScoringRequest implements FanOut.Listener {
     @Override
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
+        permit.recordOutputs(scoreResult.results());
         permit.finishScoring(fetchError == null
                 && scoreResult.timeline().fetchError() == null
                 && scoreResult.missingPartitions().isEmpty());

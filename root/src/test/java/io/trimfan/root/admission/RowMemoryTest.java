@@ -1,11 +1,15 @@
 package io.trimfan.root.admission;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
@@ -13,9 +17,12 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
+import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.root.admission.MemoryBudget.Reservation;
+import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.RecentRowSize;
+import io.trimfan.root.scoring.ScoreQuery;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +134,35 @@ class RowMemoryTest {
         Reservation reservation = memory.reserveEstimate(rowSize, LIST_CATALOG, 20_000, 1);
 
         assertRefused(() -> memory.reserveRows(rowSize, reservation, USER, createRows(20_000), 1), Code.TOO_LARGE);
+    }
+
+    @Test
+    void scoresCountOncePerOutputOfThePartitionsLastResult() {
+        // The budget holds the scores of 20,000 candidates for 200 outputs once, and for one output 300 times.
+        AdmissionController controller = new AdmissionController(() -> 0, new MemoryBudget(24_000_000));
+        PartitionResult single =
+                new PartitionResult("p0", "feed", "1", Signature.of(List.of()), "p0-0", new float[1], List.of());
+        Map<String, float[]> outputs =
+                Maps.toMap(IntStream.range(0, 200).mapToObj(Integer::toString).toList(), _ -> new float[1]);
+        startRequest(controller, "p0").recordOutputs(List.of(single.withOutputs(outputs)));
+        RequestPermit permit = startRequest(controller, "p0");
+
+        assertRefused(() -> startRequest(controller, "p0"), Code.RESOURCE_EXHAUSTED);
+        startRequest(controller, "p1");
+        permit.recordOutputs(List.of(single));
+        startRequest(controller, "p0");
+    }
+
+    @CanIgnoreReturnValue
+    private static RequestPermit startRequest(AdmissionController controller, String partition) {
+        RequestPermit permit = requireNonNull(controller.tryAdmit());
+        permit.expectOutputs(List.of(partition));
+        permit.start(
+                new ScoreQuery(
+                        1, new long[20_000], InlineFeatures.NONE, ScoreQuery.DEFAULT_TIMEOUT, List.of(), List.of()),
+                1,
+                Catalog.EMPTY);
+        return permit;
     }
 
     private void reserveForNewConnection(FetchedRows sample) {

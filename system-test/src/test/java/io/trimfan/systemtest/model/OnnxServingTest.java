@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
 import io.trimfan.api.v1.Output;
 import io.trimfan.api.v1.RankedCandidate;
 import io.trimfan.api.v1.Ranking;
@@ -16,18 +17,25 @@ import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.ScoringGrpc;
 import io.trimfan.core.Json;
+import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.launcher.NodeRole;
 import io.trimfan.model.testing.OnnxFixture;
 import io.trimfan.model.testing.ScoreAssertions;
 import io.trimfan.node.Role;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.TopologyAdmin;
 import io.trimfan.systemtest.Cli;
 import io.trimfan.systemtest.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -44,7 +52,8 @@ class OnnxServingTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start(1, spec -> spec.replicaCount(1));
+        cluster = TestCluster.start(
+                1, spec -> spec.replicaCount(1).publisherCount(1).addArguments(NodeRole.ROOT, "--row-reuse=on"));
         cluster.runCommand("catalog", "apply", CATALOG_FILE);
         List<String> lines = Files.readAllLines(ROWS_FILE);
         loadRows(Scope.USER, lines.subList(0, 1));
@@ -59,7 +68,8 @@ class OnnxServingTest {
             assertThat(scores).hasSize(ROW_COUNT).allMatch(JsonNode::isNumber);
             assertThat(scores)
                     .isEqualTo(scoreOffline(fixture.getModelFile(), CATALOG_FILE, ROWS_FILE)
-                            .get("scores"));
+                            .get("scores"))
+                    .isEqualTo(scoreResidentRows(ROW_COUNT).at("/results/0/scores"));
         }
     }
 
@@ -87,6 +97,9 @@ class OnnxServingTest {
         JsonNode scores = response.at("/results/0/scores");
         assertThat(scores).map(JsonNode::isNull).startsWith(false, true, false, false);
         assertThat(response.at("/results/0/unscored/0/reason").asText()).isEqualTo("NON_FINITE_SCORE");
+        assertThat(scoreResidentRows(4).at("/results/0/scores").valueStream())
+                .containsExactlyElementsOf(scores.valueStream().limit(4).toList());
+
         Path downloadedFile = directory.resolve("model.onnx");
         cluster.runCommand("model", "download", "ranker", "--version=mapped", "--output", downloadedFile);
         Path catalogFile = Files.writeString(
@@ -125,6 +138,8 @@ class OnnxServingTest {
         JsonNode result = deployAndScore("mlp.dynamo").at("/results/0");
         assertThat(result.get("outputs").fieldNames()).toIterable().containsExactly("click", "save", "hide");
         assertThat(readScores(result)).isEqualTo(readScores(expected));
+
+        assertThat(readScores(scoreResidentRows(ROW_COUNT).at("/results/0"))).isEqualTo(readScores(expected));
 
         ScoreResponse response = ScoringGrpc.newBlockingStub(cluster.openChannel("r0", Role.SCORE))
                 .score(ScoreRequest.newBuilder()
@@ -181,6 +196,25 @@ class OnnxServingTest {
                 .assertFailure("version dcn_mmoe.legacy", "[click, save]");
         assertThat(cluster.tryCommand("rollout", "analyze", "ranker").stdout()).contains("dcn_mmoe.legacy save");
         cluster.runCommand("rollout", "rollback", "ranker");
+    }
+
+    @Test
+    void severalOutputsAreRefusedWhileAnEarlierRootIsRegistered() throws IOException {
+        publishFixture("dcn_mmoe.dynamo");
+        // Without a handler it answers 404, as an earlier root does for its capabilities.
+        HttpServer earlierRoot = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        earlierRoot.start();
+        try (RegistryClient registry = cluster.connectRegistry()) {
+            registry.registerRoot(new RootRecord(
+                    "z-earlier", "127.0.0.1:" + earlierRoot.getAddress().getPort()));
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> new TopologyAdmin(registry).listRoots().size() == 2);
+
+            cluster.tryCommand("model", "deploy", "ranker", "--version=dcn_mmoe.dynamo", "--partitions=p0", "--force")
+                    .assertFailure("several outputs", "[z-earlier]", "upgrade them first");
+        } finally {
+            earlierRoot.stop(0);
+        }
     }
 
     private static Cli.Result startCanary(String version, String... flags) {
@@ -241,6 +275,23 @@ class OnnxServingTest {
                 .until(
                         () -> cluster.scoreJson(request),
                         response -> response.at("/results/0/version").asText().equals(version));
+    }
+
+    /** Returns a response for which the leaf took the first {@code candidateCount} candidates from its tables. */
+    private static JsonNode scoreResidentRows(int candidateCount) {
+        String request = "{\"user_id\":1,\"candidate_ids\":%s,\"deadline_ms\":10000}"
+                .formatted(IntStream.rangeClosed(1, candidateCount).boxed().toList());
+        return await().atMost(TestCluster.TIMEOUT)
+                .until(
+                        () -> {
+                            double earlierCount = cluster.readMetric("p0-0", "trimfan_leaf_reused_rows_total");
+                            JsonNode response = cluster.scoreJson(request);
+                            return cluster.readMetric("p0-0", "trimfan_leaf_reused_rows_total")
+                                            == earlierCount + candidateCount
+                                    ? response
+                                    : null;
+                        },
+                        Objects::nonNull);
     }
 
     private static JsonNode scoreOffline(Path modelFile, Path catalogFile, Path rowsFile) {
