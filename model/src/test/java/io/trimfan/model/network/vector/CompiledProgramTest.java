@@ -145,7 +145,7 @@ class CompiledProgramTest {
         int width = DenseKernels.ROW_PANEL_WIDTH + 3;
         Feature feature = Feature.of("items", scope, ValueType.FLOAT32).withDimension(3 * width);
         Matrix weights = builder.createMatrix(
-                random.doubles(width * width, -0.1, 0.1)
+                random.doubles((long) width * width, -0.1, 0.1)
                         .mapToInt(weight -> Operands.ofFloat((float) weight))
                         .toArray(),
                 width);
