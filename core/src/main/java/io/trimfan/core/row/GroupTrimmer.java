@@ -152,7 +152,7 @@ public final class GroupTrimmer implements GroupConverter {
     private static int copyElements(long indexBits, int width, byte[] input, int from, byte[] output, int to) {
         int end = to;
         for (long bits = indexBits; bits != 0; bits &= bits - 1, end += width) {
-            long element = Bytes.getElement(input, from + Long.numberOfTrailingZeros(bits) * width, width);
+            long element = Bytes.getPaddedLong(input, from + Long.numberOfTrailingZeros(bits) * width);
             Bytes.setLong(output, end, element);
         }
         return end;

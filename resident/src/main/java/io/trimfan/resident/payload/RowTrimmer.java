@@ -13,13 +13,33 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.resident.ResidentFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Trims a payload's inline rows to the candidate features of one signature. Not thread-safe. */
 final class RowTrimmer {
     /** A group has several layouts only if the store was written under several catalogs. */
     private static final int MAX_LAYOUT_COUNT = 8;
 
-    private record Group(String name, LruCache<GroupLayout, GroupConverter> converters) {}
+    private static final class Group {
+        final String name;
+        private final LruCache<GroupLayout, GroupConverter> converters;
+        private @Nullable GroupLayout latestLayout;
+        private @Nullable GroupConverter latestConverter;
+
+        Group(GroupLayout target) {
+            name = target.getGroup().name();
+            converters = new LruCache<>(MAX_LAYOUT_COUNT, source -> GroupConverter.of(source, target));
+        }
+
+        @SuppressWarnings("ReferenceEquality") // Rows share their layouts, and the cache finds an equal one.
+        GroupConverter getConverter(GroupLayout source) {
+            if (source != latestLayout) {
+                latestConverter = converters.getValue(source);
+                latestLayout = source;
+            }
+            return requireNonNull(latestConverter);
+        }
+    }
 
     /** The trimmed rows of one payload. */
     static final class Output {
@@ -33,11 +53,7 @@ final class RowTrimmer {
 
     RowTrimmer(Signature signature) {
         List<GroupLayout> targets = ResidentFormat.createLayouts(signature);
-        groups = targets.stream()
-                .map(target -> new Group(
-                        target.getGroup().name(),
-                        new LruCache<>(MAX_LAYOUT_COUNT, source -> GroupConverter.of(source, target))))
-                .toList();
+        groups = targets.stream().map(Group::new).toList();
         paddingBitCount =
                 targets.stream().mapToInt(GroupLayout::getPaddingBitCount).sum();
         minRowBitCount = ResidentFormat.computeMinRowBitCount(signature);
@@ -64,8 +80,7 @@ final class RowTrimmer {
             int inputOffset = row.getGroupOffset(groupIndex);
             output.bytes = Bytes.ensureCapacity(
                     output.bytes, (long) output.size + GroupTrimmer.getOutputCapacity(row.getBytes(), inputOffset));
-            output.size += group.converters
-                    .getValue(row.getLayout(groupIndex))
+            output.size += group.getConverter(row.getLayout(groupIndex))
                     .trimGroup(row.getBytes(), inputOffset, output.bytes, output.size);
         }
     }
