@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.publisher.table.TableLimits;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -116,6 +117,18 @@ final class ResidentSetTest {
         absentIds.forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT, COUNTS));
         network.runForMillis(2_000);
         assertThat(index.entryById.keySet()).containsAll(absentIds);
+    }
+
+    @Test
+    void outageOfTheStoreEvictsFewRows() {
+        var _ = startPartialSet();
+        int rowCount = index.entryById.size();
+
+        Arrays.fill(cluster.store.isShardDown, true);
+        requests.shufflePopularity();
+        network.runForMillis(25_000);
+
+        assertThat(index.entryById).hasSizeGreaterThan(rowCount * 95 / 100);
     }
 
     @Test

@@ -19,6 +19,9 @@ final class TableCapacity {
     /** Tables grow by chunks of up to 3%, and rows may grow while the set shrinks. */
     private static final double USABLE_FRACTION = 0.95;
 
+    /** Each table's subscription has a batch number per ordinal. */
+    private static final int SUBSCRIPTION_BYTES_PER_ORDINAL = 5;
+
     /** A new version may reduce the rows of loaded ones to this share, which leaves room for a second table of their size. */
     private static final double MIN_RETAINED_FRACTION = 0.4;
 
@@ -89,7 +92,8 @@ final class TableCapacity {
     }
 
     private int computeOrdinalCount(Stream<StreamedTable> tables) {
-        double ordinalBytes = tables.mapToDouble(table -> table.getTable().estimateBytesPerOrdinal())
+        double ordinalBytes = tables.mapToDouble(
+                        table -> table.getTable().estimateBytesPerOrdinal() + SUBSCRIPTION_BYTES_PER_ORDINAL)
                 .sum();
         return (int) Math.min(
                 BlockHeader.MAX_ORDINAL_COUNT, USABLE_FRACTION * memory.getLimitBytes() / Math.max(1, ordinalBytes));

@@ -4,6 +4,7 @@ import static io.trimfan.publisher.table.RowTable.NO_ORDINAL;
 
 import io.trimfan.publisher.residency.Popularity;
 import io.trimfan.publisher.residency.ResidentSet;
+import io.trimfan.publisher.table.RowState;
 import io.trimfan.publisher.table.RowTable;
 import java.util.function.LongFunction;
 
@@ -28,6 +29,9 @@ final class SetEditor {
 
     /** A version waits for the shrink, so after 12 s even popular rows are evicted. Requests soon admit them again. */
     private static final int MAX_MOVE_TICK_COUNT = 48;
+
+    /** Admissions wait while this share of the rows has yet to be fetched, so that an outage of the store does not empty the set. */
+    private static final int MAX_STALE_DIVISOR = 64;
 
     private final RowTable table;
     private final ResidentSet set;
@@ -70,7 +74,7 @@ final class SetEditor {
         waitingCount = 0;
         if (excessCount > 0) {
             vacateOrdinalsAboveLimit();
-        } else if (set.isPartial()) {
+        } else if (set.isPartial() && table.getRowCount(RowState.STALE) <= editor.getRowLimit() / MAX_STALE_DIVISOR) {
             admitEntities();
         }
     }

@@ -12,10 +12,13 @@ import io.trimfan.root.scoring.ScoreResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Leaves that hold only some of the candidates. The fixture checks every score and every row's age. */
 @ExtendWith(QuietLogs.class)
@@ -26,6 +29,7 @@ class ResidentSetScenarioTest {
     private static final int SLOT_SIZE = 192;
 
     private static final long HALF_BYTES = CANDIDATE_COUNT * SLOT_SIZE * 6L / 10;
+    private static final long WHOLE_BYTES = CANDIDATE_COUNT * SLOT_SIZE * 13L / 10;
     private static final String MODEL = SimulatedCluster.MODELS.getFirst();
 
     private final ResidentFixture fixture = new ResidentFixture(1, CANDIDATE_COUNT);
@@ -41,9 +45,7 @@ class ResidentSetScenarioTest {
     @Test
     void popularRowsBecomeResidentThroughWritesAShiftAndAFailover() {
         startCluster(HALF_BYTES);
-        GroupLayout layout =
-                GroupLayout.of(cluster.registry.getState().catalog().findGroup(Scope.CANDIDATE, stableFeature.group()));
-        fixture.scheduleRepeatedly(50, 60_000, () -> cluster.store.writeGroup(layout, drawPopularId()));
+        fixture.scheduleRepeatedly(50, 60_000, () -> cluster.store.writeGroup(getStableLayout(), drawPopularId()));
 
         assertThat(measureResidentFraction(1_000)).isLessThan(0.75);
         fixture.runCompleteTraffic(12_000);
@@ -84,20 +86,20 @@ class ResidentSetScenarioTest {
     @Test
     void versionThatWouldTakeMostOfTheSetIsRefusedWithTheSizes() {
         Feature largeFeature = addFeature("large", 512);
-        startCluster(2 * HALF_BYTES);
+        startCluster(WHOLE_BYTES);
         String stableVersion = getLeafState("p0-0").activeModel().getName().version();
 
         var _ = startCanary(largeFeature);
         fixture.runCompleteTraffic(10_000);
 
         assertThat(getLeafState("p0-0").activeModel().getName().version()).isEqualTo(stableVersion);
-        assertThat(getLeafState("p0-0").error()).contains("limit of " + 2 * HALF_BYTES);
+        assertThat(getLeafState("p0-0").error()).contains("limit of " + WHOLE_BYTES);
         assertThat(countIndexRows()).isGreaterThanOrEqualTo(CANDIDATE_COUNT);
     }
 
     @Test
     void oneSmallLeafServesPlainFramesAndLeavesTheSetWhole() {
-        startCluster(2 * HALF_BYTES);
+        startCluster(WHOLE_BYTES);
         cluster.tableBytes = HALF_BYTES;
 
         fixture.candidates.restartLeaf("p0-0");
@@ -106,6 +108,57 @@ class ResidentSetScenarioTest {
         assertThat(getLeafState("p0-0").activeModel()).isNotNull();
         assertThat(getLeafState("p0-0").error()).contains("limit of " + HALF_BYTES);
         assertThat(measureResidentFraction(2_000)).isEqualTo(1);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("trimfan.seeds", 3));
+    }
+
+    /** Faults fall into the shrinks that canaries cause. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void leavesHoldTheSetAfterRandomFaults(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Feature> addedFeatures = List.of(addFeature("small", 8), addFeature("large", 64));
+        startCluster(HALF_BYTES);
+        fixture.requestsPerSecond = 20;
+        fixture.scheduleRepeatedly(50, 60_000, () -> cluster.store.writeGroup(getStableLayout(), drawPopularId()));
+
+        boolean hasCanary = false;
+        for (int step = 0; step < 12; step++) {
+            String publisher = ResidentFixture.PUBLISHERS.get(random.nextInt(2));
+            String leafId = List.copyOf(cluster.leaves.keySet()).get(random.nextInt(cluster.leaves.size()));
+            switch (random.nextInt(7)) {
+                case 0, 1 -> {
+                    if (hasCanary) {
+                        fixture.changeDeployment(() -> cluster.registry.rollBack(MODEL, null));
+                    } else {
+                        var _ = startCanary(stableFeature, addedFeatures.get(random.nextInt(2)));
+                    }
+                    hasCanary = !hasCanary;
+                }
+                case 2, 3 -> fixture.killPublisher(publisher, random.nextInt(100, 4_000));
+                case 4 -> fixture.isolateFromPublishers(cluster.getLeafProcess(leafId), random.nextInt(8_000));
+                case 5 -> fixture.candidates.restartLeaf(leafId);
+                default -> Collections.shuffle(idByRank, random);
+            }
+            fixture.runTraffic(random.nextInt(5_000));
+        }
+        fixture.runTraffic(35_000);
+
+        double rejectionCount = fixture.countUnavailableRows();
+        assertThat(measureResidentFraction(3_000)).isGreaterThan(0.6);
+        assertThat(fixture.countUnavailableRows()).isEqualTo(rejectionCount);
+        assertThat(cluster.leaves.keySet()).allSatisfy(leafId -> {
+            ServingState state = getLeafState(leafId);
+            assertThat(state.error()).isNull();
+            assertThat(state.tables().getTables(state.activeModel().getSignature()))
+                    .isNotEmpty();
+        });
+    }
+
+    private GroupLayout getStableLayout() {
+        return GroupLayout.of(cluster.registry.getState().catalog().findGroup(Scope.CANDIDATE, stableFeature.group()));
     }
 
     private Feature addFeature(String name, int byteCount) {
