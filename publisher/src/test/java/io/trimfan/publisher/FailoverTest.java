@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three publishers, of which one is active. */
 final class FailoverTest {
@@ -95,8 +96,11 @@ final class FailoverTest {
                         table -> assertThat(table.rowCount + table.copyCount).isLessThan(ENTITY_COUNT + 600));
     }
 
-    @Test
-    void takeoverWithdrawsNoRow() {
+    /** A standby's first fetch is slow, because it has never run that code, and the takeover has delayed it. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 440})
+    void takeoverWithdrawsNoRow(int maxFetchMillis) {
+        cluster.store.maxFetchNanos = MILLISECONDS.toNanos(maxFetchMillis);
         cluster.getActivePublisher().node().crash();
         LongStream.range(0, ENTITY_COUNT).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
         for (int step = 0; step < 60; step++) {

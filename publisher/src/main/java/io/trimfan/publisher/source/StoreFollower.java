@@ -20,6 +20,9 @@ public final class StoreFollower {
     /** A batch waits this long for its rows, and then withdraws them instead. It is shorter than a tick. */
     private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
+    /** The first batch has the hottest rows' changes of the whole failover. Withdrawing those would multiply every frame's size. */
+    private static final long FIRST_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(490);
+
     /** Each batch searches this share of the ordinals for expired rows. Roots apply the expiry times themselves. */
     private static final int EXPIRY_SCAN_DIVISOR = 8;
 
@@ -29,6 +32,7 @@ public final class StoreFollower {
     private final List<ShardFollower> shards;
     private final SetEditor setEditor;
     private Scheduler.@Nullable ScheduledTask batchTimeout;
+    private long fetchTimeoutNanos = FIRST_FETCH_TIMEOUT_NANOS;
     private int nextExpiryOrdinal;
 
     /** Begins an epoch with whatever the table has. The caller is inside {@link RowTable#applyChange}. */
@@ -57,15 +61,17 @@ public final class StoreFollower {
         }
     }
 
-    /** Opens the next batch. */
+    /** Opens the next batch, unless one is still waiting for its rows, as when a takeover has taken most of the previous tick. */
     public void handleTick() {
+        if (batchTimeout != null) {
+            return;
+        }
         context.applyChange(() -> {
-            closeBatch();
             setEditor.editSet();
             findExpiredRows();
             shards.forEach(ShardFollower::openBatch);
-            batchTimeout =
-                    context.scheduler().schedule(FETCH_TIMEOUT_NANOS, () -> context.applyChange(this::closeBatch));
+            batchTimeout = context.scheduler().schedule(fetchTimeoutNanos, () -> context.applyChange(this::closeBatch));
+            fetchTimeoutNanos = FETCH_TIMEOUT_NANOS;
             closeFetchedBatch();
         });
     }
