@@ -1,6 +1,7 @@
 package io.trimfan.leaf.table;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -181,6 +182,11 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     public void onBatchEnd(StreamedTable table, boolean isLoad) {
         table.setBatchEndNanos(scheduler.getNanoTime());
         if (isLoad) {
+            logger.info(
+                    "Loaded a table of {} features and {} MiB, {} ms after its creation",
+                    table.getFeatures().getFeatures().size(),
+                    table.getTable().getByteSize() >> 20,
+                    NANOSECONDS.toMillis(scheduler.getNanoTime() - table.getStartNanos()));
             budget.startGracePeriod(scheduler.getNanoTime());
         }
         if (isLoad || !state.positions().isEmpty()) {
@@ -214,7 +220,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         version.minSettleNanos = nowNanos;
         if (!plan.missingFeatures().getFeatures().isEmpty()) {
             version.minSettleNanos += minLoadNanos;
-            tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this));
+            tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this, nowNanos));
             version.tables.addFirst(tables.getLast());
         }
         version.connectedNanos = nowNanos;

@@ -30,6 +30,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     private final RowTable table;
     private final Listener listener;
     private final RowStream.RowSubscription subscription;
+    private final long startNanos;
     private Signature streamedFeatures;
     private int streamedOrdinalCount;
     private boolean loaded;
@@ -37,7 +38,8 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     private long batchEndNanos;
     private @Nullable TrimfanException failure;
 
-    StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener) {
+    StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener, long startNanos) {
+        this.startNanos = startNanos;
         this.listener = listener;
         table = new RowTable(features, memory);
         streamedFeatures = features;
@@ -74,6 +76,10 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
 
     TablePosition getPosition() {
         return subscription.getPosition();
+    }
+
+    long getStartNanos() {
+        return startNanos;
     }
 
     long getBatchEndNanos() {
