@@ -38,6 +38,7 @@ spec:
             - --partition=$(PARTITION)
             - --port=7100
             - --admin-port=7101
+            - --relay-port=7700
             - --advertise=$(POD_IP)
             - --threads=2
             # The tables: about 6 million rows of 340 bytes, for all versions together.

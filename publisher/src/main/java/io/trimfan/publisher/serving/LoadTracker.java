@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Arranges the nodes that load the same table at the same time into a tree, whose top alone loads from a publisher. Its state
@@ -34,6 +36,8 @@ final class LoadTracker {
     private static final int MAX_FAILURE_COUNT = 2;
     /** A child that is behind its source by less than this share of the table is waiting for it. */
     private static final double MAX_PIPELINE_FRACTION = 0.02;
+
+    private static final Logger logger = LoggerFactory.getLogger(LoadTracker.class);
 
     /** One node's load. */
     private static final class Load {
@@ -187,6 +191,14 @@ final class LoadTracker {
         }
 
         private void replaceSource(Load load) {
+            if (load.failureCount == MAX_FAILURE_COUNT && !load.isDirect) {
+                logger.warn(
+                        "The leaf at {} loads from a publisher, because it got no rows from {} relays, the last at {}. Check that leaves can"
+                                + " reach each other's --relay-port",
+                        load.getAddress(),
+                        load.failureCount,
+                        load.source);
+            }
             Load relay = findRelay(load);
             if (relay == null) {
                 assignPublisher(load);
