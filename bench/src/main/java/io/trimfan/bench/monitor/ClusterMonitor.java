@@ -24,6 +24,10 @@ public final class ClusterMonitor {
     public static final String PUBLISHER_FETCHED_ROWS = "trimfan_publisher_fetch_rows_total";
     public static final String LEAF_LOADED_BYTES = "trimfan_leaf_loaded_bytes_total";
 
+    // A scrape under load reads these at different times, so their ratio is exact only between scrapes of an idle root.
+    private static final Set<String> WHOLE_RUN_SERIES =
+            Set.of("trimfan_root_replies_total", "trimfan_root_resident_replies_total");
+
     private static final int ROOT_PERIOD_SECONDS = 1;
     // A scrape costs a leaf as much CPU as dozens of requests, so leaves are scraped rarely and at different times.
     private static final int LEAF_PERIOD_SECONDS = 5;
@@ -157,6 +161,8 @@ public final class ClusterMonitor {
             }
         }
         if (increase.start() < origin - Trial.MEASUREMENT_LEAD_SECONDS) {
+            Maps.filterKeys(increase.bySeries(), WHOLE_RUN_SERIES::contains)
+                    .forEach((series, value) -> counters.merge(series, value, Double::sum));
             return;
         }
         increase.bySeries().forEach((series, value) -> counters.merge(series, value, Double::sum));

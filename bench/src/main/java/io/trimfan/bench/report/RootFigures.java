@@ -33,7 +33,11 @@ final class RootFigures {
     /** Returns the share of the leaves' replies that were to resident frames, or null if none was counted. */
     static @Nullable Double computeResidentReplyFraction(Map<String, Long> counters) {
         long replyCount = counters.getOrDefault("replies", 0L);
-        return replyCount == 0 ? null : (double) counters.getOrDefault("resident_replies", 0L) / replyCount;
+        // The last scrape of a root that was killed was under load, and may have read the two counters at different
+        // times.
+        return replyCount == 0
+                ? null
+                : Math.min(1, (double) counters.getOrDefault("resident_replies", 0L) / replyCount);
     }
 
     static long countRejections(Measurements measurements, String reason) {
