@@ -51,6 +51,9 @@ Three alternating pairs, with 1 root and 6 x 2 leaves on the same 4 cores, and a
 
 The workload still failed. Most of what remains are refusals that a starved root sent late, which the driver's delay had hidden.
 
+On separate machines, a driver's link is the limit before its CPU. In the first run with these commands, one driver's machine lost time to its host, saturated its tunnel at about 1,500 responses
+of 155 kB per second, and made 17% of the run late. The report blamed `root_to_client` without naming that driver, and now does.
+
 ## Busy hosts on one machine
 
 The `steal` event pauses and resumes a process with signals. A cgroup's CPU quota would need privileges, and throttles only a process that is busy, whereas a hypervisor also delays an idle one's

@@ -18,11 +18,14 @@ public record StageHistogram(Map<Cause, Map<Integer, Long>> countsByStage, Map<I
     private static final double BUCKET_RATIO = 1.03;
     private static final double MIN_MILLIS = 0.01;
 
-    /** Sums over a set of requests: their stages' durations, the roots that answered, and the leaves that answered last. */
+    /** Sums over a set of requests: their stages' durations, and counts by their root, last leaf and driver. */
     public record Requests(
-            Map<Cause, Double> millisByStage, Map<String, Long> countByRoot, Map<String, Long> countByLeaf) {
+            Map<Cause, Double> millisByStage,
+            Map<String, Long> countByRoot,
+            Map<String, Long> countByLeaf,
+            Map<String, Long> countByDriver) {
         static Requests createEmpty() {
-            return new Requests(new EnumMap<>(Cause.class), new HashMap<>(), new HashMap<>());
+            return new Requests(new EnumMap<>(Cause.class), new HashMap<>(), new HashMap<>(), new HashMap<>());
         }
 
         public long countRequests() {
@@ -33,6 +36,7 @@ public record StageHistogram(Map<Cause, Map<Integer, Long>> countsByStage, Map<I
             other.millisByStage.forEach((stage, millis) -> millisByStage.merge(stage, millis, Double::sum));
             Tally.addCounts(countByRoot, other.countByRoot);
             Tally.addCounts(countByLeaf, other.countByLeaf);
+            Tally.addCounts(countByDriver, other.countByDriver);
         }
     }
 
@@ -52,6 +56,10 @@ public record StageHistogram(Map<Cause, Map<Integer, Long>> countsByStage, Map<I
             requests.millisByStage.merge(stage, (double) millis, Double::sum);
             getCounts(stage).merge(toBucket(millis), 1L, Long::sum);
         });
+    }
+
+    void setDriver(String name) {
+        requestsByLatency.values().forEach(requests -> requests.countByDriver.put(name, requests.countRequests()));
     }
 
     void addAll(StageHistogram other) {

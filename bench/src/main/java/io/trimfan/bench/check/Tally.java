@@ -38,7 +38,8 @@ public record Tally(
         Map<String, Double> secondsByRollback,
         Map<String, Map<String, VersionCounts>> countsByModelAndVersion,
         Map<Period, Double> rowAges,
-        StageHistogram stages) {
+        StageHistogram stages,
+        Map<String, Long> incompleteByDriver) {
     /** Selects the limit on a row's age. */
     public enum Period {
         STEADY,
@@ -62,12 +63,14 @@ public record Tally(
                 new HashMap<>(),
                 new HashMap<>(),
                 new EnumMap<>(Period.class),
-                StageHistogram.createEmpty());
+                StageHistogram.createEmpty(),
+                new TreeMap<>());
     }
 
     public void addAll(Tally other) {
         outcomes.addAll(other.outcomes);
         stages.addAll(other.stages);
+        addCounts(incompleteByDriver, other.incompleteByDriver);
         addCounts(violations, other.violations);
         other.examples.forEach(examples::putIfAbsent);
         addCounts(failureStatuses, other.failureStatuses);
@@ -82,6 +85,12 @@ public record Tally(
         other.countsByModelAndVersion.forEach((model, countsByVersion) -> countsByVersion.forEach(
                 (version, counts) -> getVersionCounts(model, version).addAll(counts)));
         other.rowAges.forEach((period, seconds) -> rowAges.merge(period, seconds, Math::max));
+    }
+
+    /** Attributes all requests to one driver. Call it once, before this is added to another driver's tally. */
+    public void setDriver(String name) {
+        stages.setDriver(name);
+        incompleteByDriver.put(name, causes.values().stream().reduce(0L, Long::sum));
     }
 
     /** Returns the version's counts, which this call adds if there are none. */

@@ -55,6 +55,7 @@ public record Report(
         TimeProfile timeProfile,
         Map<String, Long> incompleteCauses,
         Map<String, Long> slowLeaves,
+        Map<String, Long> incompleteByDriver,
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
         Map<String, Long> unscoredReasons,

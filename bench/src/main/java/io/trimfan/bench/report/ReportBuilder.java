@@ -136,6 +136,7 @@ public final class ReportBuilder {
                         Lists.transform(List.of(Cause.values()), Cause::toString),
                         cause -> tally.causes().getOrDefault(cause, 0L)),
                 tally.slowLeaves(),
+                tally.incompleteByDriver(),
                 tally.failureStatuses(),
                 tally.missingReasons(),
                 tally.unscoredReasons(),

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The few lines of a report that a terminal shows. The violations are left to the caller, as errors. */
 public final class ReportSummary {
-    private static final int MAX_LISTED_LEAVES = 5;
+    private static final int MAX_LISTED_NODES = 5;
     private static final int MAX_LISTED_STRAGGLERS = 3;
 
     private ReportSummary() {}
@@ -224,14 +224,19 @@ public final class ReportSummary {
                                 "%-16s %,8d %8.3f%%",
                                 cause.getKey(), cause.getValue(), 100.0 * cause.getValue() / report.requestCount())));
         if (!report.slowLeaves().isEmpty()) {
-            rows.put(
-                    "slow leaves",
-                    sortByCount(report.slowLeaves())
-                            .limit(MAX_LISTED_LEAVES)
-                            .map(leaf -> leaf.getKey() + " " + leaf.getValue())
-                            .collect(joining(", ")));
+            rows.put("slow leaves", formatLargest(report.slowLeaves()));
+        }
+        if (!rows.isEmpty() && report.incompleteByDriver().size() > 1) {
+            rows.put("by driver", formatLargest(report.incompleteByDriver()));
         }
         return rows;
+    }
+
+    private static String formatLargest(Map<String, Long> countByNode) {
+        return sortByCount(countByNode)
+                .limit(MAX_LISTED_NODES)
+                .map(node -> node.getKey() + " " + node.getValue())
+                .collect(joining(", "));
     }
 
     private static Stream<Map.Entry<String, Long>> sortByCount(Map<String, Long> counts) {

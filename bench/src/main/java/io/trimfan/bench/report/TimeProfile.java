@@ -28,6 +28,7 @@ public record TimeProfile(
         List<Straggler> lastPartitions,
         List<Straggler> lastLeaves,
         List<Straggler> lastRoots,
+        List<Straggler> lastDrivers,
         List<MachineTime> machines) {
     private static final double SLOWEST_FRACTION = 0.01;
     private static final int STRAGGLER_COUNT = 10;
@@ -36,7 +37,7 @@ public record TimeProfile(
     public record Stage(double p50, double p99, double mean, double slowestMean) {}
 
     /**
-     * A partition or leaf that answered last, or a root that answered, in many of the slowest 1% of the requests.
+     * A partition or leaf that answered last, or the root or driver, of many of the slowest 1% of the requests.
      *
      * @param slowestShare its share of those
      * @param overallShare the same share of all requests
@@ -94,6 +95,7 @@ public record TimeProfile(
                         all.countByRoot(),
                         Map.of(),
                         root -> machineByHost.get(root.substring(0, root.lastIndexOf(':')))),
+                listStragglers(slowest.countByDriver(), all.countByDriver(), Map.of(), machineByHost::get),
                 machines);
     }
 

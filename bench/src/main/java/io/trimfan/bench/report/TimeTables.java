@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 public final class TimeTables {
     private TimeTables() {}
 
-    /** Lists at most {@code stragglerCount} each of partitions, leaves and roots. */
+    /** Lists at most {@code stragglerCount} each of partitions, leaves, roots and drivers. */
     static List<TextTable> createTables(TimeProfile profile, int stragglerCount) {
         return List.of(
                 createPhaseTable(profile.phases()),
@@ -37,7 +37,8 @@ public final class TimeTables {
                         Stream.of(
                                         formatStragglers("partition", profile.lastPartitions(), stragglerCount),
                                         formatStragglers("leaf", profile.lastLeaves(), stragglerCount),
-                                        formatStragglers("root", profile.lastRoots(), stragglerCount))
+                                        formatStragglers("root", profile.lastRoots(), stragglerCount),
+                                        formatStragglers("driver", profile.lastDrivers(), stragglerCount))
                                 .flatMap(List::stream)));
     }
 

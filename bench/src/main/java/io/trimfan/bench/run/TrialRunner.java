@@ -1,5 +1,7 @@
 package io.trimfan.bench.run;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.bench.check.CheckQueue;
 import io.trimfan.bench.check.CheckSharing;
@@ -29,21 +31,24 @@ public final class TrialRunner implements AutoCloseable {
     private final DriverProcess driver;
     private final TemporaryDirectory directory = new TemporaryDirectory();
     private final Path logFile = directory.getPath().resolve("exchanges.log");
+    private final @Nullable String name;
     private final @Nullable CheckSharing checkSharing;
     private final Consumer<String> progressListener;
     private ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0);
 
     /** Starts a driver that shares its machine with other processes, and returns once it has warmed up. */
     public TrialRunner(Workload workload, Consumer<String> progressListener) {
-        this(workload, DriverProcess.getDefaultThreadCount(), null, progressListener);
+        this(workload, null, DriverProcess.getDefaultThreadCount(), null, progressListener);
     }
 
-    /** {@code checkSharing} serves one trial. */
+    /** The report calls the driver {@code name}, or else by its index. {@code checkSharing} serves one trial. */
     public TrialRunner(
             Workload workload,
+            @Nullable String name,
             int threadCount,
             @Nullable CheckSharing checkSharing,
             Consumer<String> progressListener) {
+        this.name = name;
         this.checkSharing = checkSharing;
         this.progressListener = progressListener;
         driver = new DriverProcess(workload, threadCount);
@@ -76,7 +81,7 @@ public final class TrialRunner implements AutoCloseable {
         if (group != null) {
             group.publishTrial(observation.trial());
         }
-        return DriverResult.of(plan, observation.trial(), checkLog(observation.trial()), observation);
+        return DriverResult.of(plan, observation.trial(), checkLog(plan, observation.trial()), observation);
     }
 
     /** Runs the trial of the driver at the other end of {@code leader}. */
@@ -84,7 +89,7 @@ public final class TrialRunner implements AutoCloseable {
         driver.prepareTrial(plan, cluster, logFile);
         sendTraffic(plan, leader.awaitOrigin());
         Trial trial = leader.awaitTrial();
-        return DriverResult.of(plan, trial, checkLog(trial), null);
+        return DriverResult.of(plan, trial, checkLog(plan, trial), null);
     }
 
     @CanIgnoreReturnValue
@@ -97,7 +102,7 @@ public final class TrialRunner implements AutoCloseable {
         return summary.seconds();
     }
 
-    private Tally checkLog(Trial trial) {
+    private Tally checkLog(DrivePlan plan, Trial trial) {
         progressListener.accept("Checking every response");
         Tally tally;
         try (CheckQueue queue = new CheckQueue(logFile)) {
@@ -108,6 +113,7 @@ public final class TrialRunner implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        tally.setDriver(requireNonNullElse(name, Integer.toString(plan.driverIndex())));
         tally.clientCounters()
                 .putAll(Map.of(
                         "hedges",

@@ -4,16 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.trimfan.bench.TestWorkloads;
+import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.driver.Cause;
 import io.trimfan.bench.driver.StageTimes;
 import io.trimfan.bench.host.HostUsage;
 import io.trimfan.bench.monitor.Measurements;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TimeProfileTest {
     // 20 requests per second.
     private final TrialFixture trial = new TrialFixture(TestWorkloads.SMALL);
+
+    @Test
+    void namesTheDriverWhoseRequestsWereLate() {
+        for (String driver : List.of("driver0", "driver1")) {
+            boolean isSlow = driver.equals("driver1");
+            float millis = isSlow ? 500 : 1;
+            Tally own = Tally.createEmpty();
+            own.stages().addRequest(millis, new StageTimes(Map.of(Cause.ROOT_TO_CLIENT, millis), "p0-0", "root0:8080"));
+            own.causes().put("root_to_client", isSlow ? 1L : 0L);
+            own.setDriver(driver);
+            trial.tally.addAll(own);
+        }
+
+        assertThat(ReportSummary.formatReport(trial.buildReport()))
+                .containsPattern("driver driver1 +100% +50%")
+                .containsPattern("by driver +driver1 1\\R")
+                .doesNotContain("driver0");
+    }
 
     @Test
     void namesTheSlowStageLeafAndMachine() {

@@ -92,6 +92,12 @@ final class DriveCommand implements Callable<Integer> {
             description = "Something else injects faults, so check all traffic against the limits during a fault.")
     private boolean hasExternalFaults;
 
+    @Option(
+            names = "--name",
+            paramLabel = "HOST",
+            description = "This driver's name in the report. Default: its index.")
+    private @Nullable String name;
+
     @Mixin
     private UntrimmedOption untrimmed;
 
@@ -148,7 +154,7 @@ final class DriveCommand implements Callable<Integer> {
         try (DriverGroupClient leader = new DriverGroupClient(address, cluster.loadCredentials())) {
             DrivePlan plan = leader.joinGroup(DrivePlan.class);
             try (TrialRunner runner =
-                    new TrialRunner(plan.workload(), threadCount, checkSharing, reports::printProgress)) {
+                    new TrialRunner(plan.workload(), name, threadCount, checkSharing, reports::printProgress)) {
                 DriverResult result = runner.followTrial(plan, cluster, leader);
                 leader.sendResult(result);
                 return result;
@@ -174,7 +180,8 @@ final class DriveCommand implements Callable<Integer> {
                                     index -> new DrivePlan(workload, plan.trialIndex(), index + 1, driverCount),
                                     listenAddress,
                                     cluster.loadCredentials());
-                    TrialRunner runner = new TrialRunner(workload, threadCount, checkSharing, reports::printProgress)) {
+                    TrialRunner runner =
+                            new TrialRunner(workload, name, threadCount, checkSharing, reports::printProgress)) {
                 Stopwatch stopwatch = Stopwatch.createStarted();
                 List<DriverResult> results = new ArrayList<>(List.of(runner.leadTrial(plan, coordinator, group)));
                 if (group != null) {
