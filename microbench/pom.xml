@@ -34,6 +34,11 @@
     </dependency>
     <dependency>
       <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-store-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-root</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -47,9 +47,20 @@ final class StoreGauges {
             return ZoneCheck.findRisk(voters) == null ? 0 : 1;
         });
         gauges.put("disk.free.bytes", _ -> (double) directory.getFreeBytes());
+        gauges.put("table.bytes", _ -> readRowProperty(supervisor, "rocksdb.live-sst-files-size"));
+        gauges.put("blob.bytes", _ -> readRowProperty(supervisor, "rocksdb.live-blob-file-size"));
+        gauges.put("index.bytes", _ -> readRowProperty(supervisor, "rocksdb.estimate-table-readers-mem"));
+        gauges.put(
+                "pending.compaction.bytes",
+                _ -> readRowProperty(supervisor, "rocksdb.estimate-pending-compaction-bytes"));
         gauges.forEach((name, function) -> Gauge.builder(
                         "trimfan.store." + name, () -> function.applyAsDouble(supervisor.getStatus()))
                 .tags(tags)
                 .register(registry));
+    }
+
+    private static double readRowProperty(ReplicaSupervisor supervisor, String name) {
+        RaftReplica replica = supervisor.findReplica();
+        return replica == null ? Double.NaN : replica.readRowProperty(name);
     }
 }

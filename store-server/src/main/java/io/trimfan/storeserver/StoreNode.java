@@ -18,6 +18,7 @@ import io.trimfan.storeserver.peer.PeerServer;
 import io.trimfan.storeserver.raft.ReplicaEvents;
 import io.trimfan.storeserver.state.RocksRuntime;
 import io.trimfan.storeserver.state.ShardReplica;
+import io.trimfan.storeserver.wire.RequestMeters;
 import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,7 +65,10 @@ public final class StoreNode implements AutoCloseable {
             peerServer = startPeerServer();
             resources.register(this::closePeerPort);
             resources.register(new StoreServer(
-                    HostAndPort.fromParts(options.host(), self.port()), options.credentials(), replica)::close);
+                    HostAndPort.fromParts(options.host(), self.port()),
+                    options.credentials(),
+                    replica,
+                    new RequestMeters(registry, tags))::close);
             StoreGauges.register(registry, tags, supervisor, directory);
             AdminServer admin = AdminServer.start(
                     options.host(),

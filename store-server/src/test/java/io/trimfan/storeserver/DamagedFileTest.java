@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to one voter's files neither spreads nor stops another voter, and nothing else deletes a replica. */
@@ -48,8 +49,11 @@ final class DamagedFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aLeaderDoesNotSpreadItsDamagedSnapshot(boolean isTruncated) throws IOException {
+    @CsvSource({"sst, false", "sst, true", "blob, false"})
+    void aLeaderDoesNotSpreadItsDamagedSnapshot(String suffix, boolean isTruncated) throws IOException {
+        if (suffix.equals("blob")) {
+            store.setMinBlobBytes(1000);
+        }
         int rowCount = 300;
         store.setSnapshotBytes(2 << 20);
         store.startAll();
@@ -58,7 +62,7 @@ final class DamagedFileTest {
         long revision = store.writeUntilLogIsPurged(rowCount, 1, 2);
         int leader = awaitReachableLeader();
         await().atMost(TestStore.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
-            List<Path> tables = store.listFiles(leader, ".*[.]sst").stream()
+            List<Path> tables = store.listFiles(leader, ".*[.]" + suffix).stream()
                     .filter(file -> file.toString().contains("/sm/"))
                     .toList();
             assertThat(tables).isNotEmpty();

@@ -11,6 +11,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -28,6 +30,7 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.state.SenderProbe;
 import io.trimfan.storeserver.state.ShardReplica;
+import io.trimfan.storeserver.wire.RequestMeters;
 import io.trimfan.storeserver.wire.StoreServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -299,7 +302,9 @@ final class FailedWriteTest {
     private StoreServer serveReplica(
             ShardReplica replica, Map<String, Function<Object[], ?>> replacementsByMethodName) {
         return new StoreServer(
-                address, Credentials.NONE, Reflection.newProxy(ShardReplica.class, (_, method, arguments) -> {
+                address,
+                Credentials.NONE,
+                Reflection.newProxy(ShardReplica.class, (_, method, arguments) -> {
                     if (method.getName().equals("getStatus")) {
                         String json = new String(Json.toBytes(replica.getStatus()), UTF_8)
                                 .replaceAll("\"port\":\\d+", "\"port\":" + address.getPort());
@@ -307,6 +312,7 @@ final class FailedWriteTest {
                     }
                     Function<Object[], ?> replacement = replacementsByMethodName.get(method.getName());
                     return replacement != null ? replacement.apply(arguments) : method.invoke(replica, arguments);
-                }));
+                }),
+                new RequestMeters(new SimpleMeterRegistry(), Tags.empty()));
     }
 }

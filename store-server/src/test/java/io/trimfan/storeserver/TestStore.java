@@ -10,6 +10,7 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.member.NodeStatus.RaftRole;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.store.replicated.ReplicatedUri;
+import io.trimfan.storeserver.config.RowOptions;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerProxy;
 import io.trimfan.storeserver.state.ShardReplica;
@@ -55,6 +56,7 @@ public final class TestStore implements AutoCloseable {
     private final Map<Integer, String> zonesByNodeId = new HashMap<>();
     private Credentials credentials = Credentials.NONE;
     private long snapshotBytes = 256 << 20;
+    private int minBlobBytes = RowOptions.DEFAULT_MIN_BLOB_BYTES;
     private boolean voteGuard = true;
 
     public TestStore(Path directory, int initialVoterCount) {
@@ -77,6 +79,10 @@ public final class TestStore implements AutoCloseable {
     /** Gives the nodes from 1 on these zones at their next starts. */
     void setZones(String... zones) {
         IntStream.range(0, zones.length).forEach(index -> zonesByNodeId.put(index + 1, zones[index]));
+    }
+
+    void setMinBlobBytes(int minBlobBytes) {
+        this.minBlobBytes = minBlobBytes;
     }
 
     void takeSnapshotsOften() {
@@ -144,7 +150,7 @@ public final class TestStore implements AutoCloseable {
                 getDirectory(nodeId),
                 "127.0.0.1",
                 credentials,
-                16 << 20,
+                new RowOptions(16 << 20, minBlobBytes),
                 snapshotBytes,
                 voteGuard);
     }

@@ -2,14 +2,14 @@ package io.trimfan.cli.store;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.trimfan.cli.option.ZoneOption;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.StoreNode;
+import io.trimfan.storeserver.config.RowOptions;
+import io.trimfan.storeserver.config.StoreMemory;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,8 +21,6 @@ import picocli.CommandLine.Option;
 /** {@code trimfan store}. On SIGTERM, a leader first hands over to another voter. */
 @Command(name = "store", description = "Run one node of the replicated feature store in the foreground.")
 public final class StoreCommand implements Callable<Integer> {
-    private static final int MIN_ROW_CACHE_MEGABYTES = 2;
-
     @Option(
             names = "--id",
             paramLabel = "N",
@@ -69,9 +67,14 @@ public final class StoreCommand implements Callable<Integer> {
             names = "--row-cache-megabytes",
             paramLabel = "N",
             description =
-                    "The limit on the cache of rows, which is outside the heap. Default: a quarter of the memory.")
-    private int rowCacheMegabytes = Math.toIntExact(
-            (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 4) >> 20);
+                    "The limit on the cache of rows, which is outside the heap. Default: a quarter of the memory, or less below 6 GiB.")
+    private @Nullable Integer rowCacheMegabytes;
+
+    // Fault tests lower this, so that their small rows are in blob files. A higher one keeps large rows in the tables,
+    // which saves
+    // disk space and multiplies the disk's writes. See journal/users-on-disk.md.
+    @Option(names = "--min-blob-bytes", hidden = true)
+    private int minBlobBytes = RowOptions.DEFAULT_MIN_BLOB_BYTES;
 
     // Fault tests lower this, so that short runs purge the log and install snapshots.
     @Option(names = "--snapshot-megabytes", hidden = true)
@@ -84,10 +87,6 @@ public final class StoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (rowCacheMegabytes < MIN_ROW_CACHE_MEGABYTES) {
-            throw invalidArgument(
-                    "--row-cache-megabytes is %d, expected at least %d", rowCacheMegabytes, MIN_ROW_CACHE_MEGABYTES);
-        }
         List<StoreMember> initialVoters = StoreNodeOptions.parseInitialVoters(members);
         StoreNode node = new StoreNode(new StoreNodeOptions(
                 selectSelf(initialVoters),
@@ -96,7 +95,7 @@ public final class StoreCommand implements Callable<Integer> {
                 dataDirectory,
                 host,
                 Credentials.load(credentialsFile),
-                (long) rowCacheMegabytes << 20,
+                new RowOptions(StoreMemory.ofThisProcess().selectCacheBytes(rowCacheMegabytes), minBlobBytes),
                 (long) snapshotMegabytes << 20,
                 !voteGuardDisabled));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param initialVoters the voters that the store is created with, in order of ID
  * @param zone the availability zone, or null for none
  * @param host the address to listen on
- * @param cacheBytes the limit on the memory of the row cache
  * @param snapshotBytes how much log is applied between two snapshots
  * @param voteGuard false only to show that a check detects lost writes
  */
@@ -30,7 +29,7 @@ public record StoreNodeOptions(
         Path dataDirectory,
         String host,
         Credentials credentials,
-        long cacheBytes,
+        RowOptions rows,
         long snapshotBytes,
         boolean voteGuard) {
     public static final int VOTERS_PER_SHARD = 3;

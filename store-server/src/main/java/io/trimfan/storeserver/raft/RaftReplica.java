@@ -111,7 +111,7 @@ public final class RaftReplica implements AutoCloseable {
                 options.initialVoters().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
         StateMachineListener listener = new StateMachineListener(
                 proofs, acknowledgementProofs, appliedIndexFile, memberListFile, events, client, failure);
-        stateMachine = new ShardStateMachine(rowsDirectory, options.cacheBytes(), listener);
+        stateMachine = new ShardStateMachine(rowsDirectory, options.rows(), listener);
         sender = new RaftSender(peers, guard, new ReplicaVerifier(stateMachine, listener::onFailure));
         division =
                 RatisServers.startServer(options, identity, raftDirectory, stateMachine, sender, listener::onFailure);
@@ -356,6 +356,11 @@ public final class RaftReplica implements AutoCloseable {
 
     public ShardReader openReader() {
         return stateMachine.openReader();
+    }
+
+    /** See {@link ShardStateMachine#readRowProperty}. */
+    public double readRowProperty(String name) {
+        return stateMachine.readRowProperty(name);
     }
 
     public ProofTracker getProofs() {

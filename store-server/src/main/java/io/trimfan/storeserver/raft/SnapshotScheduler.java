@@ -27,6 +27,7 @@ final class SnapshotScheduler {
     private final RaftSender sender;
     private final long snapshotBytes;
     private final Executor executor = Tasks.createSingleFlight("take a snapshot or purge the log");
+    private final Executor garbageExecutor = Tasks.createSingleFlight("collect the garbage of large rows");
     private volatile long lastStartNanos = System.nanoTime();
     private volatile long purgedIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean closed;
@@ -83,6 +84,8 @@ final class SnapshotScheduler {
                 ratis.takeSnapshot(TIMEOUT);
             }
             var _ = runUnlessClosed(stateMachine::deleteObsoleteSnapshots);
+            // One round per snapshot, because only the next snapshot frees the files that a round has replaced.
+            garbageExecutor.execute(stateMachine::collectGarbage);
         }
     }
 

@@ -3,6 +3,7 @@ package io.trimfan.storeserver.state;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.StoredEntity;
+import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -58,10 +59,13 @@ final class Database implements AutoCloseable {
     private final WriteOptions writeOptions;
     private final RocksDB rocks;
     private final EntityCache cache;
+    private final BlobCollector blobCollector;
+    private final int minBlobBytes;
 
     /** Opens or creates a database, and verifies all of its files. {@code failureListener} hears of later errors. */
-    Database(Path directory, long cacheBytes, Consumer<Throwable> failureListener) throws IOException {
+    Database(Path directory, RowOptions rowOptions, Consumer<Throwable> failureListener) throws IOException {
         this.directory = directory;
+        minBlobBytes = rowOptions.minBlobBytes();
         this.failureListener = failureListener;
         // Packed rows hardly compress, and the page cache serves as the block cache. Files are not memory-mapped,
         // because
@@ -72,6 +76,8 @@ final class Database implements AutoCloseable {
             options.setCreateIfMissing(true)
                     .setCompressionType(CompressionType.NO_COMPRESSION)
                     .setMaxWriteBufferNumber(3)
+                    .setEnableBlobFiles(true)
+                    .setMinBlobSize(minBlobBytes)
                     // Most reads are of rows that no memtable has. This spares them a search of each.
                     .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
                     .setMemtableWholeKeyFiltering(true)
@@ -87,14 +93,61 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw new IOException("cannot open the rows: " + e.getMessage(), e);
         }
-        cache = new EntityCache(cacheBytes);
+        cache = new EntityCache(rowOptions.cacheBytes());
+        blobCollector = new BlobCollector(rocks);
         writeOptions = new WriteOptions().setDisableWAL(true);
         try {
             rocks.verifyChecksum();
-            largeEntities.loadSizes(rocks);
-        } catch (RocksDBException e) {
+            largeEntities.loadSizes(rocks, verifyBlobFiles());
+        } catch (RocksDBException | IOException e) {
             close();
             throw new IOException("the rows are damaged: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the keys of the entities that are or have been large. */
+    private List<byte[]> verifyBlobFiles() throws RocksDBException, IOException {
+        List<byte[]> largeKeys = new ArrayList<>();
+        // A compaction that the opening has started may replace files meanwhile.
+        rocks.disableFileDeletions();
+        for (String name : rocks.getLiveFiles(false).files) {
+            if (name.endsWith(BlobFiles.SUFFIX)) {
+                BlobFiles.verifyFile(Path.of(directory.toString(), name), (key, valueBytes) -> {
+                    if (valueBytes >= LargeEntities.MIN_BYTES && Keys.isEntity(key)) {
+                        largeKeys.add(key);
+                    }
+                });
+            }
+        }
+        rocks.enableFileDeletions();
+        return largeKeys;
+    }
+
+    /** Notes that a write is about to replace or delete a value of {@code byteCount} bytes. */
+    void recordReplacement(long byteCount) {
+        if (byteCount >= minBlobBytes) {
+            blobCollector.recordGarbage(byteCount);
+        }
+    }
+
+    /** See {@link BlobCollector#collectGarbage}. */
+    void collectGarbage() {
+        try {
+            blobCollector.collectGarbage();
+        } catch (RocksDBException e) {
+            throw reportFailure(e);
+        }
+    }
+
+    void cancelGarbageCollection() {
+        blobCollector.cancelRounds();
+    }
+
+    long readProperty(String name) {
+        try {
+            return rocks.getLongProperty(name);
+        } catch (RocksDBException e) {
+            throw new IllegalArgumentException("RocksDB has no numeric property " + name, e);
         }
     }
 
@@ -284,6 +337,7 @@ final class Database implements AutoCloseable {
         if (referenceCount.decrementAndGet() == 0) {
             rocks.close();
             writeOptions.close();
+            blobCollector.close();
             cache.close();
             try {
                 FileUtils.deleteFully(directory);

@@ -167,6 +167,9 @@ final class EntryApplier {
             for (List<IndexedChange> changes : groupByEntity(transaction, batch)) {
                 byte[] key = changes.getFirst().getKey();
                 StoredEntity entity = applyChanges(transaction, rule, changes, commitMillis, step -> {
+                    if (step.changeIndex() == 0) {
+                        database.recordReplacement(step.previous().getByteCount());
+                    }
                     IndexedChange change = changes.get(step.changeIndex());
                     recordChange(
                             transaction,
@@ -260,6 +263,7 @@ final class EntryApplier {
                 StoredEntity entity =
                         rule.applyChange(previous, expiry, commitMillis).entity();
                 recordChange(transaction, rule, expiry, previous, entity, changedEntities);
+                database.recordReplacement(previous.getByteCount());
                 transaction.writeValue(key, entity.encode());
             } catch (TrimfanException e) {
                 // A malformed row stays, and its readers report it.

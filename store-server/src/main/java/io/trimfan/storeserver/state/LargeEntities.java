@@ -13,7 +13,7 @@ import org.rocksdb.RocksIterator;
  * such an entity to the heap just to find that it needs a thread for large fetches. Thread-safe.
  */
 final class LargeEntities {
-    private static final int MIN_BYTES = 8 << 20;
+    static final int MIN_BYTES = 8 << 20;
 
     /** A table's blocks have about this size, apart from their last value. */
     private static final int BLOCK_BYTES = 4096;
@@ -23,14 +23,17 @@ final class LargeEntities {
 
     private final Map<ByteBuffer, Integer> sizesByKey = new ConcurrentHashMap<>();
 
-    /** Finds the large entities of a database that has only tables. Most databases need no scan. */
-    void loadSizes(RocksDB rocks) throws RocksDBException {
+    /** Finds the large entities of a database that has nothing in memory. Only one whose tables have some needs a scan. */
+    void loadSizes(RocksDB rocks, List<byte[]> largeBlobKeys) throws RocksDBException {
+        byte[] emptyBuffer = {};
+        for (byte[] key : largeBlobKeys) {
+            recordSize(key, rocks.get(key, emptyBuffer));
+        }
         if (rocks.getPropertiesOfAllTables().values().stream()
                 .allMatch(table ->
                         table.getDataSize() - table.getNumDataBlocks() * BLOCK_BYTES < MIN_TABLE_EXCESS_BYTES)) {
             return;
         }
-        byte[] emptyBuffer = {};
         try (RocksIterator iterator = rocks.newIterator()) {
             for (iterator.seek(Keys.ENTITY_PREFIX);
                     iterator.isValid() && Keys.isEntity(iterator.key());

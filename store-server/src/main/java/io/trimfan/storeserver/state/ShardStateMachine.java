@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ public final class ShardStateMachine extends BaseStateMachine {
     }
 
     private final Path rowsDirectory;
-    private final long cacheBytes;
+    private final RowOptions rowOptions;
     private final Listener listener;
     private final AtomicLong bytesSinceCheckpoint = new AtomicLong();
 
@@ -63,9 +64,9 @@ public final class ShardStateMachine extends BaseStateMachine {
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
 
     /** Everything in {@code rowsDirectory} is temporary. It must be on the file system of the Raft log. */
-    public ShardStateMachine(Path rowsDirectory, long cacheBytes, Listener listener) {
+    public ShardStateMachine(Path rowsDirectory, RowOptions rowOptions, Listener listener) {
         this.rowsDirectory = rowsDirectory;
-        this.cacheBytes = cacheBytes;
+        this.rowOptions = rowOptions;
         this.listener = listener;
     }
 
@@ -89,7 +90,7 @@ public final class ShardStateMachine extends BaseStateMachine {
     private synchronized void loadSnapshot() throws IOException {
         SnapshotInfo snapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
         latestSnapshot = snapshot;
-        Database loaded = new Database(createWorkingCopy(snapshot), cacheBytes, listener::onFailure);
+        Database loaded = new Database(createWorkingCopy(snapshot), rowOptions, listener::onFailure);
         try (loaded) {
             EntryApplier newApplier =
                     new EntryApplier(loaded, ChangeHistory.DEFAULT_MAX_ENTITY_COUNT, listener::onChanges);
@@ -122,7 +123,7 @@ public final class ShardStateMachine extends BaseStateMachine {
 
     /** Throws unless a replica could load {@code snapshot}. Deletes {@code workingCopy}. */
     private static void verifySnapshot(SnapshotInfo snapshot, Path workingCopy) throws IOException {
-        try (Database rows = new Database(workingCopy, 0, _ -> {})) {
+        try (Database rows = new Database(workingCopy, new RowOptions(0), _ -> {})) {
             checkLastEntry(snapshot, rows);
         } finally {
             FileUtils.deleteFully(workingCopy);
@@ -147,6 +148,7 @@ public final class ShardStateMachine extends BaseStateMachine {
         Database previous = database;
         database = replacement;
         if (previous != null) {
+            previous.cancelGarbageCollection();
             previous.close();
         }
     }
@@ -194,6 +196,22 @@ public final class ShardStateMachine extends BaseStateMachine {
             throw new TrimfanException(Code.UNAVAILABLE, "the replica is closed");
         }
         return current;
+    }
+
+    /** Frees the space of replaced large rows, if that is due. It may take minutes, and entries are applied meanwhile. */
+    public void collectGarbage() {
+        try (Database rows = getDatabase().retain()) {
+            rows.collectGarbage();
+        }
+    }
+
+    /** Returns one of RocksDB's numeric properties of the rows, or NaN while there are none. */
+    public double readRowProperty(String name) {
+        try (Database rows = getDatabase().retain()) {
+            return (double) rows.readProperty(name);
+        } catch (TrimfanException _) {
+            return Double.NaN;
+        }
     }
 
     /** Returns the size of the log entries that a restart would apply again. */

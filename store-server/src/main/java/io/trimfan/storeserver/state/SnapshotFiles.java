@@ -52,7 +52,7 @@ public final class SnapshotFiles {
     static void copySnapshot(SnapshotInfo snapshot, Path target) throws IOException {
         for (FileInfo file : snapshot.getFiles()) {
             Path copy = target.resolve(String.valueOf(file.getPath().getFileName()));
-            if (copy.toString().endsWith(".sst")) {
+            if (copy.toString().endsWith(".sst") || copy.toString().endsWith(BlobFiles.SUFFIX)) {
                 Files.createLink(copy, file.getPath());
             } else {
                 Files.copy(file.getPath(), copy);

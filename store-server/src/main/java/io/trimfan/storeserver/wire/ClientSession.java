@@ -46,6 +46,10 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
 
     private static final int MAX_REQUEST_BYTES = ChangeBatch.MAX_BYTES + Integer.BYTES;
     private static final long MAX_INLINE_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** A slower row was on disk. On the event loop, such reads would not overlap. */
+    private static final long MAX_INLINE_NANOS_PER_ROW = TimeUnit.MICROSECONDS.toNanos(100);
+
     private static final int MIN_PROTOCOL_VERSION_WITH_DEADLINES = 3;
     private static final int MIN_PROTOCOL_VERSION_WITH_PROBES = 4;
     private static final int CHANGE_PAGE_SIZE = 4096;
@@ -55,25 +59,29 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private final Credentials credentials;
     private final ShardReplica replica;
     private final ReadScheduler reads;
+    private final RequestMeters meters;
     private final ClientProbes probes;
     private final long generation;
     private int protocolVersion = StoreMessage.MIN_PROTOCOL_VERSION;
-    private volatile long lastReadNanos;
+    private volatile boolean wasLastReadQuick = true;
     private boolean authenticated;
     private boolean writeAuthorized;
     private @Nullable CompletableFuture<ScanCursor> scan;
 
-    private ClientSession(Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads) {
+    private ClientSession(
+            Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads, RequestMeters meters) {
         this.channel = channel;
         this.credentials = credentials;
         this.replica = replica;
         this.reads = reads;
+        this.meters = meters;
         probes = new ClientProbes(channel);
         generation = replica.getGeneration();
     }
 
-    static void install(Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads) {
-        ClientSession session = new ClientSession(channel, credentials, replica, reads);
+    static void install(
+            Channel channel, Credentials credentials, ShardReplica replica, ReadScheduler reads, RequestMeters meters) {
+        ClientSession session = new ClientSession(channel, credentials, replica, reads, meters);
         channel.config().setWriteBufferWaterMark(SEND_QUEUE_LIMITS);
         channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS));
         StoreFrameDecoder.install(
@@ -94,9 +102,10 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         if (closeIfReplicaFailed()) {
             return;
         }
+        long arrivalNanos = System.nanoTime();
         long requestId = envelope.requestId();
         int version = request instanceof Request.Hello hello ? hello.version() : protocolVersion;
-        var _ = StoreFutures.startOperation(() -> handleRequest(request))
+        var _ = StoreFutures.startOperation(() -> handleRequest(request, arrivalNanos))
                 .thenApply(reply -> StoreCodec.encode(requestId, reply, version))
                 .exceptionally(cause -> {
                     TrimfanException failure = StoreFutures.translateFailure(cause);
@@ -104,6 +113,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                             requestId, new Reply.Failure(failure.getCode(), String.valueOf(failure.getMessage())));
                 })
                 .thenAccept(frame -> {
+                    meters.recordReply(request, arrivalNanos, frame.readableBytes());
                     if (closeIfReplicaFailed()) {
                         frame.release();
                     } else {
@@ -124,8 +134,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         return hasFailed;
     }
 
-    private CompletableFuture<Reply> handleRequest(Request<?> request) {
-        long arrivalNanos = System.nanoTime();
+    private CompletableFuture<Reply> handleRequest(Request<?> request, long arrivalNanos) {
         Predicate<Proof> isLinearizable = proof -> proof.nanos() - arrivalNanos >= 0;
         return switch (request) {
             case Request.Hello hello -> completedFuture(authenticateClient(hello));
@@ -197,8 +206,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
 
     /** Reads on the event loop while reads are quick, because waking another thread and being woken by it costs more. */
     private CompletableFuture<Reply> submitFetch(Predicate<Proof> condition, List<EntityKey> keys) {
-        return reads.submitFetch(
-                condition, maxBytes -> readRows(keys, maxBytes), lastReadNanos < MAX_INLINE_READ_NANOS);
+        return reads.submitFetch(condition, maxBytes -> readRows(keys, maxBytes), wasLastReadQuick);
     }
 
     private Reply readRows(List<EntityKey> keys, long maxBytes) {
@@ -216,7 +224,8 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         }
         long startNanos = System.nanoTime();
         ShardReplica.Rows rows = replica.readRows(scopes, ids, maxBytes);
-        lastReadNanos = System.nanoTime() - startNanos;
+        wasLastReadQuick =
+                System.nanoTime() - startNanos < Math.min(MAX_INLINE_READ_NANOS, MAX_INLINE_NANOS_PER_ROW * ids.length);
         return new Reply.Rows(
                 rows.proof().index(), System.nanoTime() - rows.proof().nanos(), rows.rows(), rows.ttlMillis());
     }

@@ -18,7 +18,7 @@ public final class StoreServer implements AutoCloseable {
     private final ReadScheduler reads;
     private final int port;
 
-    public StoreServer(HostAndPort address, Credentials credentials, ShardReplica replica) {
+    public StoreServer(HostAndPort address, Credentials credentials, ShardReplica replica, RequestMeters meters) {
         credentials.checkBindAddress(address.getHost());
         int coreCount = Runtime.getRuntime().availableProcessors();
         eventLoops = new EventLoops("store-server", Math.clamp(coreCount, 1, MAX_EVENT_LOOP_COUNT));
@@ -29,7 +29,7 @@ public final class StoreServer implements AutoCloseable {
         try {
             port = LinkServer.bindSocket(eventLoops, address, credentials.getTls(), channel -> {
                 CONGESTION_CONTROL.applyTo(channel);
-                ClientSession.install(channel, credentials, replica, reads);
+                ClientSession.install(channel, credentials, replica, reads, meters);
             });
         } catch (RuntimeException e) {
             close();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
@@ -40,11 +41,11 @@ final class DatabaseTest {
 
     @BeforeEach
     void fillDatabase() throws IOException {
-        try (Database source = new Database(directory.resolve("source"), 0, failures::add)) {
+        try (Database source = new Database(directory.resolve("source"), new RowOptions(0), failures::add)) {
             keys.forEach(key -> source.writeValues(Map.of(ByteBuffer.wrap(key), new byte[VALUE_BYTES])));
             var _ = source.createCheckpoint(directory.resolve("rows"));
         }
-        database = new Database(directory.resolve("rows"), 0, failures::add);
+        database = new Database(directory.resolve("rows"), new RowOptions(0), failures::add);
     }
 
     @Test
@@ -66,7 +67,7 @@ final class DatabaseTest {
         database.writeValues(Map.of(ByteBuffer.wrap(keys.getFirst()), new byte[largeBytes]));
         var _ = database.createCheckpoint(directory.resolve("copy"));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        try (Database reopened = new Database(directory.resolve("copy"), 0, failures::add)) {
+        try (Database reopened = new Database(directory.resolve("copy"), new RowOptions(0), failures::add)) {
             for (Database target : List.of(database, reopened)) {
                 long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
                 assertThatThrownBy(() -> target.readEntities(keys, 8 << 20))

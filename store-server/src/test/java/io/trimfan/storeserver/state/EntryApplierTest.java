@@ -21,6 +21,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.LargeGroups;
+import io.trimfan.storeserver.config.RowOptions;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Commit;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
@@ -48,7 +49,7 @@ final class EntryApplierTest {
 
     @BeforeEach
     void openDatabase(@TempDir Path directory) throws IOException {
-        database = new Database(directory.resolve("rows"), 0, _ -> {});
+        database = new Database(directory.resolve("rows"), new RowOptions(0), _ -> {});
         applier = new EntryApplier(database, MAX_HISTORY_ENTITY_COUNT, _ -> {});
     }
 

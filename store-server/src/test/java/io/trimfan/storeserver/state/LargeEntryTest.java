@@ -12,6 +12,7 @@ import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.row.RowFormat;
 import io.trimfan.store.LargeGroups;
+import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +57,7 @@ final class LargeEntryTest {
 
     @Test
     void checkpointsAndScansNeverSeeAPartOfAnEntry(@TempDir Path directory) throws IOException {
-        try (Database database = new Database(directory.resolve("rows"), 0, _ -> {})) {
+        try (Database database = new Database(directory.resolve("rows"), new RowOptions(0), _ -> {})) {
             CompletableFuture<Integer> entityCount;
             try (Transaction transaction = new Transaction(database)) {
                 transaction.writeValue(Keys.ofEntity(CANDIDATE, 1), new byte[] {1});
@@ -94,7 +95,7 @@ final class LargeEntryTest {
         }
 
         public static void main(String[] arguments) throws IOException {
-            try (Database database = new Database(Path.of(arguments[0]), 0, _ -> {})) {
+            try (Database database = new Database(Path.of(arguments[0]), new RowOptions(0), _ -> {})) {
                 new SmallHeapProgram(database).applyEntries();
             }
         }

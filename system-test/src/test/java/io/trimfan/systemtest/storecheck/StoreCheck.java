@@ -117,9 +117,10 @@ public final class StoreCheck implements Callable<Integer> {
         return run.printResult();
     }
 
-    /** Even shards purge their log every few entries, so a replica catches up by snapshot there, and by log elsewhere. */
+    /** Even shards purge their log every few entries, so a replica catches up by snapshot there, and by log elsewhere. They also keep their rows in blob files. */
     private String formatStoreOptions(int shard) {
-        return "--snapshot-megabytes=" + shard % 2 + (isVoteGuardDisabled ? " --unsafe-disable-vote-guard" : "");
+        return "--snapshot-megabytes=" + shard % 2 + (shard % 2 == 0 ? " --min-blob-bytes=64" : "")
+                + (isVoteGuardDisabled ? " --unsafe-disable-vote-guard" : "");
     }
 
     private void runSchedules(IsolatedCluster cluster, StoreHistory history, StatusCheck statusCheck, CheckRun run) {
