@@ -38,6 +38,11 @@ It adds the [mark of an unfinished import](k426-unfinished-restore-is-scored.md)
 
 It also applies [each group of an update with an event time by itself](k22-update-before-its-write.md#updates-of-several-groups). That stores nothing new, so writers of 6331c605 can share a SQLite or Valkey store.
 
+## Version 5
+
+It adds two kinds of change, for [updates that create or renew a group](kafka-consumer.md). A node's status now names its shard's version, so that a client withholds
+those changes and fails only their calls. The renewal is a reserved record again. A root of 6331c605 that shares a SQLite or Valkey store keeps it, but its own late write sets its own expiry.
+
 ## Tests
 
 `EarlierReleaseTest` opens a directory and log that 729a25e9 wrote, and compares every entity with that release's own scan.

@@ -281,7 +281,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 null,
                 detail,
                 options.initialVoters(),
-                options.zone());
+                options.zone(), null);
     }
 
     @Override

@@ -206,7 +206,7 @@ final class BackedFeatureStore implements FeatureStore {
         if (withheldIndex >= 0) {
             throw new TrimfanException(
                     Code.UNAVAILABLE,
-                    "%s id=%d omits a retired feature, which needs rule version 2; upgrade all of the store's nodes",
+                    "%s id=%d omits a retired feature, creates a group by an update, or has a TTL from its event time, which needs a later rule version; upgrade all of the store's nodes",
                     scope,
                     events.get(withheldIndex).id());
         }

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
  * New values for whole groups of one entity.
  *
  * @param ttlSecondsByGroup how long after the commit each group expires, by its name. With 0 or no entry it never does.
+ * @param hasEventTtl whether the TTLs count from the event time instead, if there is one
  * @param ttlSource whether the client has chosen {@code ttlSecondsByGroup}
  */
 public record EntityWrite(
@@ -28,6 +29,7 @@ public record EntityWrite(
         List<PackedGroup> groups,
         long eventTimeMillis,
         Map<String, Long> ttlSecondsByGroup,
+        boolean hasEventTtl,
         TtlSource ttlSource)
         implements EntityEvent {
     /** The limit on {@link #getByteCount}. */
@@ -41,14 +43,13 @@ public record EntityWrite(
             throw invalidArgument("the write of id=%d has no feature group", id);
         }
         checkSize(id, countBytes(groups));
-        for (long ttlSeconds : ttlSecondsByGroup.values()) {
-            if (ttlSeconds < 0 || ttlSeconds > MAX_TTL_SECONDS) {
-                throw invalidArgument(
-                        "the write of id=%d has ttl_s=%d, expected 0 to %d", id, ttlSeconds, MAX_TTL_SECONDS);
-            }
-        }
+        checkTtls(id, ttlSecondsByGroup);
         groups = List.copyOf(groups);
         ttlSecondsByGroup = Map.copyOf(ttlSecondsByGroup);
+    }
+
+    public EntityWrite(long id, List<PackedGroup> groups, long eventTimeMillis, Map<String, Long> ttlSecondsByGroup, TtlSource ttlSource) {
+        this(id, groups, eventTimeMillis, ttlSecondsByGroup, false, ttlSource);
     }
 
     public EntityWrite(long id, List<PackedGroup> groups, long eventTimeMillis, Map<String, Long> ttlSecondsByGroup) {
@@ -77,7 +78,19 @@ public record EntityWrite(
                         ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L))
                 .map(TimeUnit.SECONDS::toMillis)
                 .toArray();
-        return new RowChange(EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis, ttlSource), layouts);
+        EntityChange change = EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis, ttlSource);
+        return new RowChange(
+                hasEventTtl ? new EntityChange(EntityChange.Kind.WRITE_WITH_EVENT_TTL, scope, id, change.content()) : change,
+                layouts);
+    }
+
+    static void checkTtls(long id, Map<String, Long> ttlSecondsByGroup) {
+        for (long ttlSeconds : ttlSecondsByGroup.values()) {
+            if (ttlSeconds < 0 || ttlSeconds > MAX_TTL_SECONDS) {
+                throw invalidArgument(
+                        "the write of id=%d has ttl_s=%d, expected 0 to %d", id, ttlSeconds, MAX_TTL_SECONDS);
+            }
+        }
     }
 
     static void checkSize(long id, long byteCount) {
@@ -87,7 +100,7 @@ public record EntityWrite(
         }
     }
 
-    private static long countBytes(List<PackedGroup> groups) {
+    static long countBytes(List<PackedGroup> groups) {
         long byteCount = 0;
         for (PackedGroup group : groups) {
             byteCount += group.bytes().length;

@@ -1,5 +1,7 @@
 package io.trimfan.core.change;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -26,7 +28,7 @@ public final class ChangeRule {
      * The latest rule. A store node replays each log entry with the version that the entry names, so the results of a
      * released version must never change. See journal/rule-versions.md.
      */
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     /** How long a deletion is remembered. An older event creates no row, because it may precede a forgotten deletion. */
     public static final Duration RETENTION = Duration.ofDays(7);
@@ -93,7 +95,7 @@ public final class ChangeRule {
     /** Applies a change other than an import. Throws the cause instead of returning {@link ChangeOutcome#TOO_LARGE}. */
     public Result applyWithinLimits(StoredEntity previous, EntityChange change, long commitMillis) {
         Result result = applyEvent(previous, change, commitMillis);
-        boolean addsValues = change.kind() == EntityChange.Kind.WRITE || change.kind() == EntityChange.Kind.UPDATE;
+        boolean addsValues = change.kind().isWrite() || change.kind().isUpdate();
         if (version == 1 || !addsValues) {
             return result;
         }
@@ -182,7 +184,7 @@ public final class ChangeRule {
             return new Result(ChangeOutcome.MALFORMED_ENTITY, previous);
         }
         ChangeResult result = switch (change.kind()) {
-            case WRITE -> {
+            case WRITE, WRITE_WITH_EVENT_TTL -> {
                 Row row = decodeRow(change.content());
                 long[] ttlMillis = new long[row.getLayouts().size()];
                 if (parameters.hasRemaining()) {
@@ -191,11 +193,25 @@ public final class ChangeRule {
                 TtlSource ttlSource = version >= 3 && parameters.hasRemaining()
                         ? TtlSource.VALUES.get(parameters.get())
                         : TtlSource.UNKNOWN;
-                yield ChangeResult.of(state.applyWrite(row, eventMillis, ttlMillis, ttlSource));
+                long ttlStartMillis = change.kind() == EntityChange.Kind.WRITE || eventMillis == EntityChange.NO_EVENT_TIME ? commitMillis : eventMillis;
+                yield ChangeResult.of(state.applyWrite(row, eventMillis, ttlStartMillis, ttlMillis, ttlSource));
             }
             case UPDATE -> {
                 long revision = parameters.getLong();
                 yield state.applyUpdate(revision, readAssignments(parameters), eventMillis);
+            }
+            case UPDATE_WITH_TTL -> {
+                long revision = parameters.getLong();
+                Map<GroupLayout, Long> ttlMillisByLayout = new LinkedHashMap<>();
+                for (int count = parameters.getInt(); count > 0; count--) {
+                    ttlMillisByLayout.put(FeatureAssignment.readLayout(parameters, layoutResolver), parameters.getLong());
+                }
+                yield state.applyUpdateWithTtl(
+                        revision,
+                        readAssignments(parameters),
+                        eventMillis,
+                        ttlMillisByLayout,
+                        change.content().hasRow() ? decodeRow(change.content()).copyGroups() : List.of());
             }
             case DELETE -> ChangeResult.of(state.applyDeletion(eventMillis));
             case EXPIRE -> ChangeResult.of(ChangeOutcome.ofApplied(previous.hasRow()));

@@ -1,5 +1,7 @@
 package io.trimfan.core.change;
 
+import io.trimfan.core.row.GroupLayout;
+import java.util.Map;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.trimfan.core.feature.Scope;
@@ -43,7 +45,23 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
          */
         START_IMPORT,
         /** Undoes {@link #START_IMPORT}, in the same form. */
-        FINISH_IMPORT;
+        FINISH_IMPORT,
+        /** A {@link #WRITE} whose TTLs count from its event time. */
+        WRITE_WITH_EVENT_TTL,
+        /**
+         * An {@link #UPDATE} that also sets the expiry of its groups, and creates the missing ones from those of the content's row, if it
+         * has one. Parameters: the int64 revision, an int32 count of groups, each an int64 layout ID and an int64 TTL in
+         * milliseconds from the event time or 0, and each {@link FeatureAssignment}.
+         */
+        UPDATE_WITH_TTL;
+
+        public boolean isWrite() {
+            return this == WRITE || this == WRITE_WITH_EVENT_TTL;
+        }
+
+        public boolean isUpdate() {
+            return this == UPDATE || this == UPDATE_WITH_TTL;
+        }
 
         /** Returns the first {@link ChangeRule#VERSION} that applies this kind safely. */
         public int getMinRuleVersion() {
@@ -51,6 +69,7 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
                 case WRITE, DELETE, UPDATE, EXPIRE -> 1;
                 case IMPORT, IMPORT_PART, FENCE, UNFENCE -> 2;
                 case START_IMPORT, FINISH_IMPORT -> 4;
+                case WRITE_WITH_EVENT_TTL, UPDATE_WITH_TTL -> 5;
             };
         }
     }
@@ -79,6 +98,26 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
         parameters.writeLong(revision);
         assignments.forEach(assignment -> assignment.writeTo(parameters));
         return ofParameters(Kind.UPDATE, scope, id, parameters);
+    }
+
+    /** {@code coldStartRow} is empty unless missing groups are to be created. */
+    public static EntityChange ofUpdateWithTtl(
+            Scope scope,
+            long id,
+            long revision,
+            List<FeatureAssignment> assignments,
+            long eventTimeMillis,
+            Map<GroupLayout, Long> ttlMillisByLayout,
+            byte[] coldStartRow) {
+        ByteArrayDataOutput parameters = startParameters(eventTimeMillis);
+        parameters.writeLong(revision);
+        parameters.writeInt(ttlMillisByLayout.size());
+        ttlMillisByLayout.forEach((layout, ttlMillis) -> {
+            parameters.writeLong(layout.getId());
+            parameters.writeLong(ttlMillis);
+        });
+        assignments.forEach(assignment -> assignment.writeTo(parameters));
+        return new EntityChange(Kind.UPDATE_WITH_TTL, scope, id, new StoredEntity(coldStartRow, parameters.toByteArray()));
     }
 
     public static EntityChange ofDeletion(Scope scope, long id) {

@@ -71,7 +71,8 @@ final class EntityState {
         }
     }
 
-    ChangeOutcome applyWrite(Row row, long eventMillis, long[] ttlMillis, TtlSource ttlSource) {
+    /** @param ttlStartMillis the time from which {@code ttlMillis} count */
+ChangeOutcome applyWrite(Row row, long eventMillis, long ttlStartMillis, long[] ttlMillis, TtlSource ttlSource) {
         boolean existed = !groupsByName.isEmpty();
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
@@ -83,7 +84,7 @@ final class EntityState {
         boolean changed = false;
         boolean partial = false;
         for (int index = 0; index < groups.size(); index++) {
-            ChangeOutcome outcome = writeGroup(groups.get(index), eventMillis, ttlMillis[index], ttlSource);
+            ChangeOutcome outcome = writeGroup(groups.get(index), eventMillis, ttlStartMillis, ttlMillis[index], ttlSource);
             changed |= !outcome.isSkipped();
             partial |= outcome != ChangeOutcome.APPLIED_TO_EXISTING;
         }
@@ -96,11 +97,11 @@ final class EntityState {
     }
 
     /** Returns {@code APPLIED_TO_EXISTING}, {@code APPLIED_IN_PART} or {@code STALE_EVENT}. */
-    private ChangeOutcome writeGroup(PackedGroup group, long eventMillis, long ttlMillis, TtlSource ttlSource) {
+    private ChangeOutcome writeGroup(PackedGroup group, long eventMillis, long ttlStartMillis, long ttlMillis, TtlSource ttlSource) {
         String groupName = getName(group.layout());
         heldUpdates.recordWrite(groupName, eventMillis);
         GroupTimes times = metadata.getTimes(groupName);
-        long minEventMillis = times.writeMillis + (expiredWrites.hasGroup(groupName) ? 1 : 0);
+        long minEventMillis = getMinEventMillis(groupName);
         boolean replacesExpiredWrite = !isVersion1
                 && minEventMillis == eventMillis + 1
                 && WriteFingerprints.hasOtherWriteAt(metadata, group, eventMillis, ttlMillis, ttlSource);
@@ -109,10 +110,11 @@ final class EntityState {
         }
         PackedGroup previous = groupsByName.put(groupName, group);
         long previousExpiryMillis = times.expiryMillis;
-        times.expiryMillis = ttlMillis == 0 ? StoredEntity.NEVER : commitMillis + ttlMillis;
+        times.expiryMillis = computeExpiryMillis(ttlStartMillis, ttlMillis);
         if (eventMillis == NO_TIME) {
             return ChangeOutcome.APPLIED_TO_EXISTING;
         }
+        times.expiryMillis = ExpiryRenewals.recordWrite(metadata, groupName, eventMillis, times.expiryMillis);
         boolean isTie = (previous != null || keepsRealWriteTimes) && times.writeMillis == eventMillis;
         expiredWrites.removeGroup(groupName);
         times.writeMillis = eventMillis;
@@ -126,6 +128,15 @@ final class EntityState {
                 && times.updateMillisByFeature.size()
                         == group.layout().getFeatures().size();
         return changesNothing && !isVersion1 ? ChangeOutcome.STALE_EVENT : ChangeOutcome.APPLIED_IN_PART;
+    }
+
+    /** Returns the first event time that the group's last write has not replaced. */
+    private long getMinEventMillis(String groupName) {
+        return metadata.getTimes(groupName).writeMillis + (expiredWrites.hasGroup(groupName) ? 1 : 0);
+    }
+
+    private static long computeExpiryMillis(long ttlStartMillis, long ttlMillis) {
+        return ttlMillis == 0 ? StoredEntity.NEVER : ttlStartMillis + ttlMillis;
     }
 
     /** Returns whether any value was set. */
@@ -174,6 +185,86 @@ final class EntityState {
                 .forEach((layoutId, part) ->
                         outcomesByLayoutId.put(layoutId, applyAllOrNone(newRevision, part, eventMillis)));
         return ChangeResult.ofParts(outcomesByLayoutId);
+    }
+
+    /**
+     * Like {@link #applyUpdate}, but sets the expiry of the updated groups, and first creates the missing ones of {@code
+     * coldStartGroups}. See journal/kafka-consumer.md.
+     */
+    ChangeResult applyUpdateWithTtl(
+            long newRevision,
+            List<FeatureAssignment> assignments,
+            long eventMillis,
+            Map<GroupLayout, Long> ttlMillisByLayout,
+            List<PackedGroup> coldStartGroups) {
+        if (isBefore(eventMillis, metadata.deletionMillis)) {
+            return ChangeResult.of(ChangeOutcome.DELETED);
+        }
+        boolean existed = !groupsByName.isEmpty();
+        long ttlStartMillis = eventMillis == NO_TIME ? commitMillis : eventMillis;
+        List<PackedGroup> creatableGroups = mayCreateGroups(eventMillis) ? coldStartGroups : List.of();
+        Map<GroupLayout, Long> expiryMillisByLayout = new LinkedHashMap<>();
+        boolean changed = false;
+        for (Map.Entry<GroupLayout, Long> ttl : ttlMillisByLayout.entrySet()) {
+            String groupName = getName(ttl.getKey());
+            if (isBefore(eventMillis, getMinEventMillis(groupName))) {
+                continue;
+            }
+            long ownExpiryMillis = computeExpiryMillis(ttlStartMillis, ttl.getValue());
+            long expiryMillis = eventMillis == NO_TIME
+                    ? ownExpiryMillis
+                    : ExpiryRenewals.recordUpdate(metadata, groupName, eventMillis, ownExpiryMillis);
+            expiryMillisByLayout.put(ttl.getKey(), expiryMillis);
+            for (PackedGroup group : creatableGroups) {
+                // A redelivery must not bring an expired group back.
+                if (group.layout().equals(ttl.getKey())
+                        && !groupsByName.containsKey(groupName)
+                        && Math.min(ownExpiryMillis, expiryMillis) > commitMillis) {
+                    createGroup(group, ttl.getValue() == 0 ? 0 : Math.max(0, ttlStartMillis - ttl.getValue()));
+                    changed = true;
+                }
+            }
+        }
+        ChangeResult result = applyUpdate(newRevision, assignments, eventMillis);
+        if (eventMillis == NO_TIME && result.outcome().isSkipped() && !changed) {
+            return result;
+        }
+        for (Map.Entry<GroupLayout, Long> expiry : expiryMillisByLayout.entrySet()) {
+            GroupTimes times = metadata.getTimes(getName(expiry.getKey()));
+            if (hasGroup(expiry.getKey()) && times.expiryMillis != expiry.getValue()) {
+                times.expiryMillis = expiry.getValue();
+                changed = true;
+            }
+        }
+        if (changed && result.outcome().isSkipped()) {
+            revision = newRevision;
+            return new ChangeResult(ChangeOutcome.APPLIED_IN_PART, result.skippedParts());
+        }
+        return result.outcome() == ChangeOutcome.APPLIED_TO_EXISTING
+                ? ChangeResult.of(ChangeOutcome.ofApplied(existed))
+                : result;
+    }
+
+    /** Only a write restores a deleted entity. Otherwise a late like would, and the result would depend on the order of arrival. */
+    private boolean mayCreateGroups(long eventMillis) {
+        if (!groupsByName.isEmpty()) {
+            return !isBefore(eventMillis, metadata.deletionMillis + 1);
+        }
+        boolean isDeleted = metadata.deletionMillis != NO_TIME && metadata.getDeletionExpiryMillis() > commitMillis;
+        return !isDeleted && !isBefore(eventMillis, commitMillis - ChangeRule.RETENTION.toMillis());
+    }
+
+    /** Adds a group that every write replaces, with the held updates after {@code expiredMillis}. The others would have expired. */
+    private void createGroup(PackedGroup group, long expiredMillis) {
+        String groupName = getName(group.layout());
+        groupsByName.put(groupName, group);
+        if (metadata.deletionMillis != NO_TIME) {
+            // A redelivery of the last deletion must not remove it.
+            GroupTimes times = metadata.getTimes(groupName);
+            times.writeMillis = Math.max(times.writeMillis, metadata.deletionMillis + 1);
+        }
+        heldUpdates.recordWrite(groupName, expiredMillis);
+        var _ = applyHeldUpdates();
     }
 
     private ChangeOutcome applyAllOrNone(long newRevision, List<FeatureAssignment> assignments, long eventMillis) {

@@ -36,12 +36,17 @@ public record FeatureAssignment(GroupLayout layout, int featureIndex, FeatureVal
         output.write(elements);
     }
 
-    static FeatureAssignment readFrom(ByteBuffer input, LongFunction<@Nullable GroupLayout> layoutResolver) {
+    static GroupLayout readLayout(ByteBuffer input, LongFunction<@Nullable GroupLayout> layoutResolver) {
         long layoutId = input.getLong();
         GroupLayout layout = layoutResolver.apply(layoutId);
         if (layout == null) {
             throw invalidArgument("an update refers to unknown layout %016x", layoutId);
         }
+        return layout;
+    }
+
+    static FeatureAssignment readFrom(ByteBuffer input, LongFunction<@Nullable GroupLayout> layoutResolver) {
+        GroupLayout layout = readLayout(input, layoutResolver);
         int featureIndex = input.getInt();
         int size = input.getInt();
         if (size == NULL_SIZE) {

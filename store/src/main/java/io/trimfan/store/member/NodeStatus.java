@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail why the node is not readable, writable or voting; otherwise empty
  * @param members the known members of every shard
  * @param zone the availability zone, or null for none
+ * @param ruleVersion the rule version that the shard has started, or null without a replica and from an earlier release
  */
 public record NodeStatus(
         @Nullable UUID storeId,
@@ -36,7 +37,8 @@ public record NodeStatus(
         @Nullable Long proofAgeMs,
         String detail,
         List<StoreMember> members,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer ruleVersion) {
     public static final String UNFINISHED_IMPORT_DETAIL =
             "a restore or copy into the feature store has not finished, so it may lack rows; wait for that command, or if"
                     + " it has failed or was killed, repeat it with a new store";
@@ -46,7 +48,8 @@ public record NodeStatus(
         return writable && !detail.equals(WriteFence.MESSAGE) && !detail.equals(UNFINISHED_IMPORT_DETAIL);
     }
 
-    public NodeStatus withZone(@Nullable String otherZone) {
+    /** Omits the keys that a client of protocol version 4 or earlier would reject. */
+    public NodeStatus toLegacyStatus() {
         return new NodeStatus(
                 storeId,
                 nodeId,
@@ -62,7 +65,7 @@ public record NodeStatus(
                 proofAgeMs,
                 detail,
                 members,
-                otherZone);
+                null, null);
     }
 
     /** Returns the voters of this node's shard. */

@@ -55,7 +55,7 @@ record ChangePacer(Function<List<RowChange>, Commit> committer, LongSupplier clo
         int endIndex = 0;
         for (int count = 0; count < maxCount && endIndex < changes.size(); endIndex++) {
             RowChange change = changes.get(endIndex);
-            if (!keys.add(change.getKey()) || change.change().kind() == EntityChange.Kind.UPDATE) {
+            if (!keys.add(change.getKey()) || change.change().kind().isUpdate()) {
                 count++;
             }
         }

@@ -110,20 +110,30 @@ final class ReplicatedWriter implements ChangeWriter {
         }
     }
 
-    /** Rule version 1 takes a row that omits retired features for another group, and would lose that group's updates. */
+    /** Returns the rule version that an event needs. The node checks the other kinds, which have their batches to themselves. */
+    private static int getMinRuleVersion(RowChange change) {
+        EntityChange.Kind kind = change.change().kind();
+        // Rule version 1 takes a row that omits retired features for another group, and would lose that group's updates.
+        return Math.max(
+                kind.isWrite() || kind.isUpdate() ? kind.getMinRuleVersion() : 1,
+                change.layouts().stream().anyMatch(GroupLayout::isOmittingForm) ? 2 : 1);
+    }
+
+    /** Withholds the changes that the shard cannot apply yet, for which a node would refuse the other calls in their batch too. */
     private Commit commitSupportedChanges(
             ShardWriter writer, List<RowChange> changes, Function<List<RowChange>, Commit> committer) {
-        Predicate<RowChange> omitsFeatures = change -> change.layouts().stream().anyMatch(GroupLayout::isOmittingForm);
-        if (changes.stream().noneMatch(omitsFeatures)
-                || awaitResult(connector.submitOperation(writer::probeRuleVersion2))) {
+        int minVersion = changes.stream().mapToInt(ReplicatedWriter::getMinRuleVersion).max().orElse(1);
+        int version = minVersion == 1 ? 1 : awaitResult(connector.submitOperation(() -> writer.probeRuleVersion(minVersion)));
+        if (version >= minVersion) {
             return committer.apply(changes);
         }
+        Predicate<RowChange> isWithheld = change -> getMinRuleVersion(change) > version;
         Commit commit =
-                committer.apply(changes.stream().filter(omitsFeatures.negate()).toList());
+                committer.apply(changes.stream().filter(isWithheld.negate()).toList());
         Iterator<ChangeResult> committed = commit.results().iterator();
         List<ChangeResult> results = new ArrayList<>();
         changes.forEach(change -> results.add(
-                omitsFeatures.test(change) ? ChangeResult.of(ChangeOutcome.OLD_RULE_VERSION) : committed.next()));
+                isWithheld.test(change) ? ChangeResult.of(ChangeOutcome.OLD_RULE_VERSION) : committed.next()));
         return new Commit(results, commit.synced());
     }
 

@@ -1,5 +1,6 @@
 package io.trimfan.store.replicated;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -47,7 +48,7 @@ final class ShardWriter {
     private long nextSequence;
     private @Nullable NodeConnection failedReplica;
     private @Nullable NodeConnection lastCommittingReplica;
-    private boolean hasRuleVersion2;
+    private int knownRuleVersion = 1;
     private @Nullable TrimfanException lastTimeout;
     private volatile @Nullable TrimfanException outage;
 
@@ -69,17 +70,18 @@ final class ShardWriter {
     }
 
     /**
-     * Returns whether the shard has started rule version 2, which it never leaves. An empty batch first finds a replica that
-     * has just applied an entry. The previous call must have completed.
+     * Returns a rule version that the shard has started, and so never leaves. If none from {@code minVersion} on is known, an empty batch
+     * first finds a replica that has just applied an entry. The previous call must have completed.
      */
-    CompletableFuture<Boolean> probeRuleVersion2() {
-        return hasRuleVersion2
-                ? CompletableFuture.completedFuture(true)
+    CompletableFuture<Integer> probeRuleVersion(int minVersion) {
+        return knownRuleVersion >= minVersion
+                ? CompletableFuture.completedFuture(knownRuleVersion)
                 : commitBatches(List.of(new Batch(List.of(), List.of())))
                         .thenCompose(_ -> requireNonNull(lastCommittingReplica).sendRequest(new Request.ReadStatus()))
                         .thenApply(status -> {
-                            hasRuleVersion2 = status.timeMillis() != null;
-                            return hasRuleVersion2;
+                            // An earlier release shows only whether it has version 2, by its time.
+                            knownRuleVersion = Math.max(knownRuleVersion, requireNonNullElse(status.status().ruleVersion(), status.timeMillis() == null ? 1 : 2));
+                            return knownRuleVersion;
                         });
     }
 

@@ -135,7 +135,7 @@ public final class StoreCodec {
             }
             case Reply.Status reply -> {
                 writeBytes(
-                        body, Json.toBytes(protocolVersion < 5 ? reply.status().withZone(null) : reply.status()));
+                        body, Json.toBytes(protocolVersion < 5 ? reply.status().toLegacyStatus() : reply.status()));
                 if (protocolVersion < 3 || reply.timeMillis() == null) {
                     yield STATUS;
                 }

@@ -105,8 +105,7 @@ class HedgedReadTest {
                                 1,
                                 0L,
                                 "",
-                                List.of(),
-                                zone),
+                                List.of(), zone, null),
                         null);
             }
             scheduler.schedule(

@@ -163,8 +163,7 @@ class ShardWriterTest {
                         1,
                         0L,
                         "",
-                        List.of(),
-                        null),
+                        List.of(), null, null),
                 getNowMillis());
     }
 }

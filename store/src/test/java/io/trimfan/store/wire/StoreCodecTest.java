@@ -92,7 +92,7 @@ final class StoreCodecTest {
                 .orElseThrow();
 
         assertThat(encodeFrame(1, status, 5).body().buffer().toString(UTF_8)).contains("zone");
-        assertThat(encodeFrame(1, status, 4).body().buffer().toString(UTF_8)).doesNotContain("zone");
+        assertThat(encodeFrame(1, status, 4).body().buffer().toString(UTF_8)).doesNotContain("zone", "rule_version");
     }
 
     @Test
@@ -149,7 +149,7 @@ final class StoreCodecTest {
                                 4L,
                                 "",
                                 List.of(StoreMember.parse(1, 0, "[::1]:7400", flag)),
-                                flag ? "west" : null),
+                                flag ? "west" : null, 5),
                         flag ? Long.valueOf(number) : null),
                 new Reply.Rows(
                         number, ~number, new byte[][] {bytes, null}, flag ? new long[] {number, 1} : new long[0]),

@@ -60,11 +60,12 @@ final class EventCheck {
 
     void deliverStream(RandomGenerator random) {
         long id = nextId.getAndIncrement();
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(isEarlierRuleAllowed ? 8 : 10)) {
             case 0, 1, 2 -> deliverUpdates(id, random);
             case 3, 4, 5 -> deliverWithDeletions(id, random);
             case 6 -> deliverWithoutTimes(id, random);
-            default -> deliverWithTtl(id, random);
+            case 7 -> deliverWithTtl(id, random);
+            default -> deliverCreatingUpdates(id, random);
         }
     }
 
@@ -107,6 +108,27 @@ final class EventCheck {
                 id,
                 isEarlierRuleAllowed ? FIRST_AUDITED_SCORE : CounterEvent.computeScore(events),
                 deliveries.toString());
+    }
+
+    /** Whichever update arrives first creates the group, and the newest one's TTL decides whether that has expired. */
+    private void deliverCreatingUpdates(long id, RandomGenerator random) {
+        List<CounterEvent> events = new ArrayList<>(createEvents(List.of(Kind.UPDATE_LIKES, Kind.UPDATE_SHARES), random));
+        events.replaceAll(event -> event.withTtl(LONG_TTL));
+        events.set(0, new CounterEvent(Kind.WRITE, 0, events.getFirst().timeMillis(), null));
+        boolean expires = random.nextInt(4) == 0;
+        if (expires) {
+            events.add(events.removeLast().withTtl(SHORT_TTL));
+        }
+        List<CounterEvent> deliveries = new ArrayList<>(events);
+        deliveries.add(events.get(random.nextInt(STREAM_LENGTH)));
+        Collections.shuffle(deliveries, random);
+        runForEach(deliveries, event -> deliverEvent(id, event));
+        // The write's counters are 0, so the updates start from the cold-start row.
+        int score = 0;
+        for (CounterEvent event : events) {
+            score = event.applyTo(score);
+        }
+        expectScore(id, expires ? 0 : score, deliveries.toString());
     }
 
     /** Concurrent updates of different features both survive, and no earlier event undoes a deletion. */

@@ -42,7 +42,8 @@ enum Group {
         return Map.of(
                 "features",
                 Stream.concat(Stream.of(values()).map(Group::toDefinition), CounterEvent.createDefinitions())
-                        .toList());
+                        .toList(),
+ "cold_start", List.of(CounterEvent.createColdStartRow()));
     }
 
     static Group ofPartition(String partition) {

@@ -1,5 +1,6 @@
 package io.trimfan.root.api.call;
 
+import io.trimfan.core.row.PackedGroup;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -32,6 +33,9 @@ public final class WriteBatch {
         UPDATE
     }
 
+    /** The request's {@code ttl_s}, {@code ttl_from_event_time} and {@code create_missing}. */
+    public record Options(@Nullable Long ttlSeconds, boolean hasEventTtl, boolean createsMissing) {}
+
     /** A feature of the selected groups, and the receiver of its value for the current row. */
     public record Field(Feature feature, Consumer<FeatureValue> setter) {
         public void setValue(FeatureValue value) {
@@ -43,30 +47,42 @@ public final class WriteBatch {
     @GuardedBy("WriteBatch.class")
     private static final LruCache<FeatureGroup, GroupLayout> LAYOUTS = new LruCache<>(256, GroupLayout::of);
 
+    private final Catalog catalog;
+    private final Options options;
     private final Scope scope;
     private final Mode mode;
     private final boolean hasSeveralImplicitGroups;
     private final List<GroupLayout> layouts;
     private final List<EntityEvent> events = new ArrayList<>();
 
-    // Only for REPLACE. There is one writer per layout.
-    private final List<GroupWriter> writers = new ArrayList<>();
+    private final boolean setsExpiry;
     private final Map<String, Long> ttlSecondsByGroup;
     private final TtlSource ttlSource;
     private final boolean hasDefaultTtl;
 
+    // Only for REPLACE. There is one writer per layout.
+    private final List<GroupWriter> writers = new ArrayList<>();
+
     // Only for UPDATE.
+    private final Map<GroupLayout, PackedGroup> coldStartGroups = new HashMap<>();
     private Map<GroupLayout, Map<String, FeatureValue>> updatedValues = new HashMap<>();
     private int updatedValueCount;
 
     private long packedBytes;
 
     /** Empty {@code groupNames} select the implicit group of {@code scope}, or for an update all of its groups. */
-    public WriteBatch(Catalog catalog, Scope scope, List<String> groupNames, Mode mode, @Nullable Long ttlSeconds) {
+    public WriteBatch(Catalog catalog, Scope scope, List<String> groupNames, Mode mode, Options options) {
         ApiLimits.checkCount("groups", groupNames.size(), ApiLimits.MAX_NAME_COUNT);
-        if (mode == Mode.UPDATE && ttlSeconds != null) {
-            throw invalidArgument("ttl_s applies only to a write; an update keeps the expiry of its groups");
+        if (mode == Mode.REPLACE && options.createsMissing) {
+            throw invalidArgument("create_missing applies only to an update; a write always creates its groups");
         }
+        Long ttlSeconds = options.ttlSeconds;
+        setsExpiry = mode == Mode.REPLACE || ttlSeconds != null || options.createsMissing;
+        if (options.hasEventTtl && !setsExpiry) {
+            throw invalidArgument("ttl_from_event_time has no effect on an update without ttl_s or create_missing");
+        }
+        this.catalog = catalog;
+        this.options = options;
         this.scope = scope;
         this.mode = mode;
         List<FeatureGroup> groups = mode == Mode.UPDATE && groupNames.isEmpty()
@@ -76,7 +92,7 @@ public final class WriteBatch {
         layouts = groups.stream().map(WriteBatch::getLayout).toList();
         ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
         ttlSource = ttlSeconds == null ? TtlSource.CATALOG : TtlSource.REQUEST;
-        hasDefaultTtl = mode == Mode.REPLACE && ttlSeconds == null && !ttlSecondsByGroup.isEmpty();
+        hasDefaultTtl = setsExpiry && ttlSeconds == null && !ttlSecondsByGroup.isEmpty();
         if (mode == Mode.REPLACE) {
             layouts.forEach(layout -> writers.add(new GroupWriter(layout, catalog.getRetiredNames())));
         }
@@ -124,7 +140,11 @@ public final class WriteBatch {
     /** Ends the current row. A write sets each nullable feature that the row has not named to null. */
     public void finishRow(long entityId, long eventTimeMillis) {
         if (mode == Mode.UPDATE) {
-            events.add(new EntityUpdate(entityId, updatedValues, eventTimeMillis));
+            List<PackedGroup> initialGroups = options.createsMissing
+                    ? updatedValues.keySet().stream().map(layout -> coldStartGroups.computeIfAbsent(layout, this::packColdStartGroup)).toList()
+                    : List.of();
+            initialGroups.forEach(group -> addPackedBytes(group.bytes().length));
+            events.add(new EntityUpdate(entityId, updatedValues, eventTimeMillis, setsExpiry ? new EntityUpdate.Renewal(ttlSecondsByGroup, initialGroups) : null));
             updatedValues = new HashMap<>();
         } else {
             EntityWrite write = new EntityWrite(
@@ -132,8 +152,15 @@ public final class WriteBatch {
                     writers.stream().map(GroupWriter::finish).toList(),
                     eventTimeMillis,
                     ttlSecondsByGroup,
+ options.hasEventTtl,
                     ttlSource);
-            packedBytes += write.getByteCount();
+            addPackedBytes(write.getByteCount());
+            events.add(write);
+        }
+    }
+
+    private void addPackedBytes(long byteCount) {
+        packedBytes += byteCount;
             if (packedBytes > ApiLimits.MAX_PACKED_WRITE_BYTES) {
                 throw new TrimfanException(
                         Code.TOO_LARGE,
@@ -141,8 +168,15 @@ public final class WriteBatch {
                         ApiLimits.MAX_PACKED_WRITE_BYTES,
                         events.size());
             }
-            events.add(write);
-        }
+    }
+
+    private PackedGroup packColdStartGroup(GroupLayout layout) {
+        return catalog.getColdStartRows().stream()
+                .filter(row -> row.group().equals(layout.getGroup()))
+                .map(row -> PackedGroup.of(layout, row.values()))
+                .findAny()
+                .orElseThrow(() -> invalidArgument(
+                        "create_missing needs a cold-start row, which %s group '%s' lacks", scope, layout.getGroup().name()));
     }
 
     /** Returns {@code error} with the index of the current row added. */

@@ -52,6 +52,8 @@ final class WriteProtobufReader {
     private static final int PACKED_ROW_TIMES =
             (WriteFeaturesRequest.EVENT_TIMES_MS_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
     private static final int TTL = (WriteFeaturesRequest.TTL_S_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
+    private static final int EVENT_TTL = (WriteFeaturesRequest.TTL_FROM_EVENT_TIME_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
+    private static final int CREATE_MISSING = (WriteFeaturesRequest.CREATE_MISSING_FIELD_NUMBER << 3) | WIRETYPE_VARINT;
     private static final Parser<DeleteEntitiesRequest> DELETE_PARSER =
             DiscardUnknownFieldsParser.wrap(DeleteEntitiesRequest.parser());
 
@@ -80,6 +82,8 @@ final class WriteProtobufReader {
         ProtobufFields.IdList rowTimes = new ProtobufFields.IdList("event_times_ms");
         Long batchTime = null;
         Long ttlSeconds = null;
+        boolean hasEventTtl = false;
+        boolean createsMissing = false;
         CodedInputStream input = ProtobufFields.openMessage(bytes, offset, length);
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (tag) {
@@ -91,10 +95,12 @@ final class WriteProtobufReader {
                 case PACKED_ROW_TIMES -> rowTimes.readPackedIds(input);
                 case UNPACKED_ROW_TIME -> rowTimes.readUnpackedId(input);
                 case TTL -> ttlSeconds = input.readInt64();
+                case EVENT_TTL -> hasEventTtl = input.readBool();
+                case CREATE_MISSING -> createsMissing = input.readBool();
                 default -> input.skipField(tag);
             }
         }
-        WriteBatch batch = new WriteBatch(catalog, toScope(scopeNumber), groups, mode, ttlSeconds);
+        WriteBatch batch = new WriteBatch(catalog, toScope(scopeNumber), groups, mode, new WriteBatch.Options(ttlSeconds, hasEventTtl, createsMissing));
         long[] ids = idList.copyIds();
         long[] eventTimes = resolveEventTimes(batchTime, rowTimes.copyIds(), ids.length);
         addRows(

@@ -28,6 +28,8 @@ final class WriteJsonReader {
     private boolean hasRows;
     private long eventTimeMillis = NO_EVENT_TIME;
     private @Nullable Long ttlSeconds;
+    private boolean hasEventTtl;
+    private boolean createsMissing;
     private @Nullable Long rowId;
     private long rowEventTimeMillis;
 
@@ -39,18 +41,20 @@ final class WriteJsonReader {
                 case "groups" -> groups = JsonFields.readNames(parser, key);
                 case EVENT_TIME_KEY -> eventTimeMillis = readEventTime(parser);
                 case "ttl_s" -> ttlSeconds = JsonFields.readLong(parser, key);
+                case "ttl_from_event_time" -> hasEventTtl = JsonFields.readBoolean(parser, key);
+                case "create_missing" -> createsMissing = JsonFields.readBoolean(parser, key);
                 case "rows" -> {
                     hasRows = true;
                     parser.skipChildren();
                 }
                 default ->
-                    throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows", EVENT_TIME_KEY, "ttl_s");
+                    throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows", EVENT_TIME_KEY, "ttl_s", "ttl_from_event_time", "create_missing");
             }
         });
         if (scope == null || !hasRows) {
             throw invalidArgument("the keys 'scope' and 'rows' are required");
         }
-        WriteBatch batch = new WriteBatch(catalog, scope, groups, mode, ttlSeconds);
+        WriteBatch batch = new WriteBatch(catalog, scope, groups, mode, new WriteBatch.Options(ttlSeconds, hasEventTtl, createsMissing));
         JsonFields.readDocument(body, (key, parser) -> {
             if (key.equals("rows")) {
                 JsonFields.readArray(parser, key, ApiLimits.MAX_ENTITY_COUNT, () -> readRow(parser, batch));
