@@ -27,6 +27,7 @@
     <module>launcher</module>
     <module>bench</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>microbench</module>
     <module>system-test</module>
   </modules>

@@ -22,6 +22,7 @@ import java.security.Security;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -75,18 +76,32 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        runCommand(arguments, arguments.length > 0 && NODE_COMMANDS.contains(arguments[0]), _ -> {});
+    }
+
+    /**
+     * Runs a command, and exits.
+     *
+     * @param isNode whether the command runs until it is stopped
+     * @param extension adds the subcommands of another jar
+     */
+    public static void runCommand(String[] arguments, boolean isNode, Consumer<CommandLine> extension) {
         // A restarted pod has a new address. The JVM would use the old one for 30 s, and a failed lookup for 10 s.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        if (arguments.length > 0 && NODE_COMMANDS.contains(arguments[0])) {
+        if (isNode) {
             LoggingConfigurator.selectNodeLevels();
             Thread.setDefaultUncaughtExceptionHandler(new FatalErrorHandler());
         }
-        System.exit(createCommandLine(arguments).execute(arguments));
+        System.exit(createCommandLine(arguments, extension).execute(arguments));
     }
 
     /** Returns a parser for {@code arguments}. Tests redirect its output before they execute it. */
     public static CommandLine createCommandLine(String... arguments) {
+        return createCommandLine(arguments, _ -> {});
+    }
+
+    private static CommandLine createCommandLine(String[] arguments, Consumer<CommandLine> extension) {
         CommandLine commandLine = new CommandLine(new Main());
         commandLine
                 .getCommandSpec()
@@ -98,6 +113,7 @@ public final class Main {
             }
             commandLine.addSubcommand(subcommand);
         }
+        extension.accept(commandLine);
         ErrorHandler errorHandler = new ErrorHandler();
         return Converters.register(commandLine)
                 .setCaseInsensitiveEnumValuesAllowed(true)

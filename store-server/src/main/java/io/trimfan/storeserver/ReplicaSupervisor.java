@@ -281,7 +281,8 @@ final class ReplicaSupervisor implements AutoCloseable {
                 null,
                 detail,
                 options.initialVoters(),
-                options.zone(), null);
+                options.zone(),
+                null);
     }
 
     @Override

@@ -1,21 +1,21 @@
 package io.trimfan.store;
 
-import io.trimfan.core.row.RowFormat;
-import io.trimfan.core.row.PackedGroup;
-import com.google.common.collect.Maps;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.google.common.collect.Maps;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.FeatureAssignment;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
+import io.trimfan.core.row.PackedGroup;
+import io.trimfan.core.row.RowFormat;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.backend.RowChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * New values for some features of one entity, by name. Without an event time, it is skipped unless the entity has all of their
@@ -23,7 +23,11 @@ import java.util.Map;
  *
  * @param renewal null for an update that keeps the expiry of its groups
  */
-public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup, long eventTimeMillis, @Nullable Renewal renewal)
+public record EntityUpdate(
+        long id,
+        Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup,
+        long eventTimeMillis,
+        @Nullable Renewal renewal)
         implements EntityEvent {
     private static final int VALUE_HEADER_BYTES = 16;
 
@@ -68,20 +72,26 @@ public record EntityUpdate(long id, Map<GroupLayout, Map<String, FeatureValue>> 
         }
         Map<GroupLayout, Long> ttlMillisByLayout = Maps.toMap(
                 layouts,
-                layout -> TimeUnit.SECONDS.toMillis(renewal.ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L)));
-        byte[] coldStartRow = renewal.coldStartGroups.isEmpty() ? new byte[0] : RowFormat.encode(revision, renewal.coldStartGroups);
+                layout -> TimeUnit.SECONDS.toMillis(
+                        renewal.ttlSecondsByGroup.getOrDefault(layout.getGroup().name(), 0L)));
+        byte[] coldStartRow =
+                renewal.coldStartGroups.isEmpty() ? new byte[0] : RowFormat.encode(revision, renewal.coldStartGroups);
         return new RowChange(
-                EntityChange.ofUpdateWithTtl(scope, id, revision, assignments, eventTimeMillis, ttlMillisByLayout, coldStartRow),
+                EntityChange.ofUpdateWithTtl(
+                        scope, id, revision, assignments, eventTimeMillis, ttlMillisByLayout, coldStartRow),
                 layouts);
     }
 
-    private static long countBytes(Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup, @Nullable Renewal renewal) {
-        return (renewal == null ? 0 : EntityWrite.countBytes(renewal.coldStartGroups)) + valuesByGroup.values().stream()
-                .flatMap(values -> values.values().stream())
-                .mapToLong(value -> VALUE_HEADER_BYTES
-                        + (value.isNull()
-                                ? 0
-                                : (long) value.getLength() * value.getType().getByteWidth()))
-                .sum();
+    private static long countBytes(
+            Map<GroupLayout, Map<String, FeatureValue>> valuesByGroup, @Nullable Renewal renewal) {
+        return (renewal == null ? 0 : EntityWrite.countBytes(renewal.coldStartGroups))
+                + valuesByGroup.values().stream()
+                        .flatMap(values -> values.values().stream())
+                        .mapToLong(value -> VALUE_HEADER_BYTES
+                                + (value.isNull()
+                                        ? 0
+                                        : (long) value.getLength()
+                                                * value.getType().getByteWidth()))
+                        .sum();
     }
 }

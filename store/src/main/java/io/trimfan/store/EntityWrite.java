@@ -48,7 +48,12 @@ public record EntityWrite(
         ttlSecondsByGroup = Map.copyOf(ttlSecondsByGroup);
     }
 
-    public EntityWrite(long id, List<PackedGroup> groups, long eventTimeMillis, Map<String, Long> ttlSecondsByGroup, TtlSource ttlSource) {
+    public EntityWrite(
+            long id,
+            List<PackedGroup> groups,
+            long eventTimeMillis,
+            Map<String, Long> ttlSecondsByGroup,
+            TtlSource ttlSource) {
         this(id, groups, eventTimeMillis, ttlSecondsByGroup, false, ttlSource);
     }
 
@@ -80,7 +85,9 @@ public record EntityWrite(
                 .toArray();
         EntityChange change = EntityChange.ofWrite(scope, id, row, eventTimeMillis, ttlMillis, ttlSource);
         return new RowChange(
-                hasEventTtl ? new EntityChange(EntityChange.Kind.WRITE_WITH_EVENT_TTL, scope, id, change.content()) : change,
+                hasEventTtl
+                        ? new EntityChange(EntityChange.Kind.WRITE_WITH_EVENT_TTL, scope, id, change.content())
+                        : change,
                 layouts);
     }
 

@@ -2,6 +2,7 @@ package io.trimfan.store;
 
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
+import io.trimfan.store.backend.StoreBackend.Commit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -15,9 +16,14 @@ import java.util.stream.LongStream;
  * @param results completes when the rows are durable, with what each change did
  */
 public record PendingWrite(
-        long firstRevision, CompletableFuture<?> applied, CompletableFuture<List<ChangeResult>> results) {
+        long firstRevision, CompletableFuture<Commit> applied, CompletableFuture<List<ChangeResult>> results) {
     public CompletableFuture<List<ChangeOutcome>> outcomes() {
         return results.thenApply(ChangeResult::toOutcomes);
+    }
+
+    /** Like {@link #outcomes}, but a change that the store has refused is an outcome, and does not fail the others. */
+    public CompletableFuture<List<ChangeOutcome>> uncheckedOutcomes() {
+        return applied.thenCompose(commit -> commit.synced().thenApply(_ -> commit.outcomes()));
     }
 
     /** Completes when the rows are durable, with the {@linkplain #getRevision revision} of each entity. */

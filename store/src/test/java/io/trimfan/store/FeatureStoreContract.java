@@ -80,10 +80,16 @@ public abstract class FeatureStoreContract {
         Map<String, FeatureValue> values = createGroup("topics", 5).toValues();
         long eventMillis = System.currentTimeMillis() - 600_000;
         Function<Long, EntityUpdate> updateFactory = ttlSeconds -> new EntityUpdate(
-                1, Map.of(coldStart.layout(), values), eventMillis, new EntityUpdate.Renewal(Map.of("topics", ttlSeconds), List.of(coldStart)));
+                1,
+                Map.of(coldStart.layout(), values),
+                eventMillis,
+                new EntityUpdate.Renewal(Map.of("topics", ttlSeconds), List.of(coldStart)));
 
-        store.submitRows(CANDIDATE, List.of(updateFactory.apply(36_000L))).results().join();
-        assertThat(store.fetchRows(CANDIDATE, new long[] {1}).join()[0].toValues()).isEqualTo(values);
+        store.submitRows(CANDIDATE, List.of(updateFactory.apply(36_000L)))
+                .results()
+                .join();
+        assertThat(store.fetchRows(CANDIDATE, new long[] {1}).join()[0].toValues())
+                .isEqualTo(values);
 
         store.submitRows(CANDIDATE, List.of(updateFactory.apply(1L))).results().join();
         assertThat(store.fetchRows(CANDIDATE, new long[] {1}).join()).containsOnlyNulls();

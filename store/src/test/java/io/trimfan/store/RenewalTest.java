@@ -91,7 +91,8 @@ class RenewalTest {
 
     @Test
     void renewalKeepsTheOtherValuesPastTheirOwnExpiry() {
-        assertThat(applyEvent(createUpdate(START_MILLIS, LIKES, 7, 1, true))).isEqualTo(ChangeOutcome.APPLIED_TO_ABSENT);
+        assertThat(applyEvent(createUpdate(START_MILLIS, LIKES, 7, 1, true)))
+                .isEqualTo(ChangeOutcome.APPLIED_TO_ABSENT);
         assertCounters(7, COLD_START_VALUE);
         applyEvent(createUpdate(START_MILLIS + 900, SHARES, 8, 1, false));
 
@@ -103,7 +104,8 @@ class RenewalTest {
 
     @Test
     void redeliveriesRestoreNothingAndANewEventStartsFromTheColdStartRow() {
-        List<EntityEvent> events = List.of(createWrite(A, START_MILLIS, 6, 1), createUpdate(START_MILLIS + 1, LIKES, 7, 1, true));
+        List<EntityEvent> events =
+                List.of(createWrite(A, START_MILLIS, 6, 1), createUpdate(START_MILLIS + 1, LIKES, 7, 1, true));
         events.forEach(this::applyEvent);
         commitMillis = START_MILLIS + 1001;
 
@@ -116,7 +118,8 @@ class RenewalTest {
 
     @Test
     void updateWithoutATimeCountsFromItsCommitAndRenewsNothingIfSkipped() {
-        assertThat(applyEvent(createUpdate(NO_EVENT_TIME, LIKES, 6, 5, false))).isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
+        assertThat(applyEvent(createUpdate(NO_EVENT_TIME, LIKES, 6, 5, false)))
+                .isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
         assertThat(entity.isAbsent()).isTrue();
 
         applyEvent(createUpdate(NO_EVENT_TIME, LIKES, 7, 1, true));
@@ -131,8 +134,10 @@ class RenewalTest {
     void deletedEntityGainsAGroupOnlyAfterAWriteOrTheRetention() {
         EntityEvent deletion = new EntityDeletion(1, START_MILLIS);
         applyEvent(deletion);
-        assertThat(applyEvent(createUpdate(START_MILLIS + 2, LIKES, 7, 0, true))).isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
-        assertThat(applyEvent(createUpdate(NO_EVENT_TIME, SHARES, 7, 0, true))).isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
+        assertThat(applyEvent(createUpdate(START_MILLIS + 2, LIKES, 7, 0, true)))
+                .isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
+        assertThat(applyEvent(createUpdate(NO_EVENT_TIME, SHARES, 7, 0, true)))
+                .isEqualTo(ChangeOutcome.NOTHING_TO_UPDATE);
         StoredEntity deleted = entity;
 
         applyEvent(createWrite(B, START_MILLIS + 1, 1, 0));
@@ -142,7 +147,9 @@ class RenewalTest {
 
         entity = deleted;
         commitMillis += ChangeRule.RETENTION.toMillis();
-        assertThat(applyEvent(createUpdate(START_MILLIS + 3, SHARES, 8, 0, true)).isSkipped()).isTrue();
+        assertThat(applyEvent(createUpdate(START_MILLIS + 3, SHARES, 8, 0, true))
+                        .isSkipped())
+                .isTrue();
         applyEvent(createUpdate(commitMillis, SHARES, 9, 0, true));
         assertCounters(COLD_START_VALUE, 9);
     }
@@ -163,14 +170,25 @@ class RenewalTest {
     }
 
     private static EntityWrite createWrite(GroupLayout layout, long timeMillis, int value, long ttlSeconds) {
-        return new EntityWrite(1, List.of(PackedGroup.of(layout, createValues(layout, value))), timeMillis,
-                Map.of(layout.getGroup().name(), ttlSeconds), true, TtlSource.REQUEST);
+        return new EntityWrite(
+                1,
+                List.of(PackedGroup.of(layout, createValues(layout, value))),
+                timeMillis,
+                Map.of(layout.getGroup().name(), ttlSeconds),
+                true,
+                TtlSource.REQUEST);
     }
 
-    private static EntityUpdate createUpdate(long timeMillis, int featureIndex, int value, long ttlSeconds, boolean createsMissing) {
+    private static EntityUpdate createUpdate(
+            long timeMillis, int featureIndex, int value, long ttlSeconds, boolean createsMissing) {
         var feature = A.getFeatures().get(featureIndex);
-        return new EntityUpdate(1, Map.of(A, Map.of(feature.name(), FeatureValue.ofLongs(feature, value))), timeMillis,
-                new EntityUpdate.Renewal(Map.of("a", ttlSeconds), createsMissing ? List.of(PackedGroup.of(A, createValues(A, COLD_START_VALUE))) : List.of()));
+        return new EntityUpdate(
+                1,
+                Map.of(A, Map.of(feature.name(), FeatureValue.ofLongs(feature, value))),
+                timeMillis,
+                new EntityUpdate.Renewal(
+                        Map.of("a", ttlSeconds),
+                        createsMissing ? List.of(PackedGroup.of(A, createValues(A, COLD_START_VALUE))) : List.of()));
     }
 
     private static Map<String, FeatureValue> createValues(GroupLayout layout, int value) {
@@ -182,9 +200,12 @@ class RenewalTest {
     @CanIgnoreReturnValue
     private ChangeOutcome applyEvent(EntityEvent event) {
         ChangeRule.Result result = new ChangeRule(LAYOUTS_BY_ID::get, ruleVersion)
-                .applyChange(entity, event.toRowChange(CANDIDATE, ++lastRevision).change(), commitMillis);
+                .applyChange(
+                        entity, event.toRowChange(CANDIDATE, ++lastRevision).change(), commitMillis);
         if (result.outcome().isSkipped() && entity.getExpiryMillis() > commitMillis) {
-            assertThat(result.entity().row()).as("the row after the skipped %s", event).isEqualTo(entity.row());
+            assertThat(result.entity().row())
+                    .as("the row after the skipped %s", event)
+                    .isEqualTo(entity.row());
         }
         entity = result.entity();
         return result.outcome();
@@ -196,7 +217,9 @@ class RenewalTest {
 
     private Map<String, FeatureValue> readValues() {
         byte[] row = readRow().row();
-        return row == null ? Map.of() : RowFormat.decode(row, LAYOUTS_BY_ID::get).toValues();
+        return row == null
+                ? Map.of()
+                : RowFormat.decode(row, LAYOUTS_BY_ID::get).toValues();
     }
 
     private void assertCounters(int likeCount, int shareCount) {

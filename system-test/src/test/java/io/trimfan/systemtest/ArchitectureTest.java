@@ -31,6 +31,7 @@ class ArchitectureTest {
             model          | core
             node           | core
             store          | core node transport
+            kafka          | core node registry store root cli
             ingest         | core node store
             storeserver    | core node transport store
             transport      | core node

@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "features",
         description = "Load, print, delete, back up and copy rows of the feature store.",
+        footer = "  consume  Apply the changes in Kafka topics. See 'trimfan features consume --help'.",
         subcommands = {
             LoadCommand.class,
             GetCommand.class,

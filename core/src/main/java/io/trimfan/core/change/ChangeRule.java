@@ -1,7 +1,5 @@
 package io.trimfan.core.change;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElseGet;
 
@@ -16,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -193,7 +193,10 @@ public final class ChangeRule {
                 TtlSource ttlSource = version >= 3 && parameters.hasRemaining()
                         ? TtlSource.VALUES.get(parameters.get())
                         : TtlSource.UNKNOWN;
-                long ttlStartMillis = change.kind() == EntityChange.Kind.WRITE || eventMillis == EntityChange.NO_EVENT_TIME ? commitMillis : eventMillis;
+                long ttlStartMillis =
+                        change.kind() == EntityChange.Kind.WRITE || eventMillis == EntityChange.NO_EVENT_TIME
+                                ? commitMillis
+                                : eventMillis;
                 yield ChangeResult.of(state.applyWrite(row, eventMillis, ttlStartMillis, ttlMillis, ttlSource));
             }
             case UPDATE -> {
@@ -204,7 +207,8 @@ public final class ChangeRule {
                 long revision = parameters.getLong();
                 Map<GroupLayout, Long> ttlMillisByLayout = new LinkedHashMap<>();
                 for (int count = parameters.getInt(); count > 0; count--) {
-                    ttlMillisByLayout.put(FeatureAssignment.readLayout(parameters, layoutResolver), parameters.getLong());
+                    ttlMillisByLayout.put(
+                            FeatureAssignment.readLayout(parameters, layoutResolver), parameters.getLong());
                 }
                 yield state.applyUpdateWithTtl(
                         revision,

@@ -1,12 +1,12 @@
 package io.trimfan.core.change;
 
-import io.trimfan.core.row.GroupLayout;
-import java.util.Map;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.trimfan.core.feature.Scope;
+import io.trimfan.core.row.GroupLayout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One change of one entity. A row in {@code content} carries its revision. Except in an import, the content's metadata
@@ -117,7 +117,8 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
             parameters.writeLong(ttlMillis);
         });
         assignments.forEach(assignment -> assignment.writeTo(parameters));
-        return new EntityChange(Kind.UPDATE_WITH_TTL, scope, id, new StoredEntity(coldStartRow, parameters.toByteArray()));
+        return new EntityChange(
+                Kind.UPDATE_WITH_TTL, scope, id, new StoredEntity(coldStartRow, parameters.toByteArray()));
     }
 
     public static EntityChange ofDeletion(Scope scope, long id) {

@@ -72,7 +72,7 @@ final class EntityState {
     }
 
     /** @param ttlStartMillis the time from which {@code ttlMillis} count */
-ChangeOutcome applyWrite(Row row, long eventMillis, long ttlStartMillis, long[] ttlMillis, TtlSource ttlSource) {
+    ChangeOutcome applyWrite(Row row, long eventMillis, long ttlStartMillis, long[] ttlMillis, TtlSource ttlSource) {
         boolean existed = !groupsByName.isEmpty();
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
@@ -84,7 +84,8 @@ ChangeOutcome applyWrite(Row row, long eventMillis, long ttlStartMillis, long[] 
         boolean changed = false;
         boolean partial = false;
         for (int index = 0; index < groups.size(); index++) {
-            ChangeOutcome outcome = writeGroup(groups.get(index), eventMillis, ttlStartMillis, ttlMillis[index], ttlSource);
+            ChangeOutcome outcome =
+                    writeGroup(groups.get(index), eventMillis, ttlStartMillis, ttlMillis[index], ttlSource);
             changed |= !outcome.isSkipped();
             partial |= outcome != ChangeOutcome.APPLIED_TO_EXISTING;
         }
@@ -97,7 +98,8 @@ ChangeOutcome applyWrite(Row row, long eventMillis, long ttlStartMillis, long[] 
     }
 
     /** Returns {@code APPLIED_TO_EXISTING}, {@code APPLIED_IN_PART} or {@code STALE_EVENT}. */
-    private ChangeOutcome writeGroup(PackedGroup group, long eventMillis, long ttlStartMillis, long ttlMillis, TtlSource ttlSource) {
+    private ChangeOutcome writeGroup(
+            PackedGroup group, long eventMillis, long ttlStartMillis, long ttlMillis, TtlSource ttlSource) {
         String groupName = getName(group.layout());
         heldUpdates.recordWrite(groupName, eventMillis);
         GroupTimes times = metadata.getTimes(groupName);

@@ -36,6 +36,7 @@ final class ExpiryRenewals {
     }
 
     private static long readExpiryMillis(GroupTimes renewal) {
-        return HexFormat.fromHexDigitsToLong(renewal.updateMillisByFeature.keySet().iterator().next());
+        return HexFormat.fromHexDigitsToLong(
+                renewal.updateMillisByFeature.keySet().iterator().next());
     }
 }

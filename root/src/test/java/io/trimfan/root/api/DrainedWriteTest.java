@@ -16,6 +16,7 @@ import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
+import io.trimfan.store.backend.StoreBackend;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -51,7 +52,8 @@ class DrainedWriteTest {
             case "getPendingWriteCount" -> 0;
             case "submitRows" -> {
                 isSubmitted.set(true);
-                yield new PendingWrite(1, completedFuture(true), results);
+                yield new PendingWrite(
+                        1, completedFuture(new StoreBackend.Commit(List.of(), completedFuture(true))), results);
             }
             case "stopWrites" ->
                 results.completeOnTimeout(List.of(ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING)), 2, SECONDS)

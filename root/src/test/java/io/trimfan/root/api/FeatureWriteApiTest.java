@@ -89,30 +89,55 @@ class FeatureWriteApiTest extends AbstractApiTest {
     @Test
     void bothProtocolsCreateAMissingGroupAndCountTtlsFromTheEventTime() throws IOException {
         long eventMillis = System.currentTimeMillis() - 7_200_000;
-        String update = "{\"scope\":\"user\",\"event_time_ms\":%d,\"create_missing\":true,\"ttl_s\":%d,\"rows\":[{\"id\":%d,\"age\":20}]}";
-        String write = "{\"scope\":\"user\",\"event_time_ms\":%d,\"ttl_from_event_time\":%b,\"ttl_s\":3600,\"rows\":[{\"id\":%d,\"age\":20}]}";
+        String update =
+                "{\"scope\":\"user\",\"event_time_ms\":%d,\"create_missing\":true,\"ttl_s\":%d,\"rows\":[{\"id\":%d,\"age\":20}]}";
+        String write =
+                "{\"scope\":\"user\",\"event_time_ms\":%d,\"ttl_from_event_time\":%b,\"ttl_s\":3600,\"rows\":[{\"id\":%d,\"age\":20}]}";
         String message = "scope: ENTITY_SCOPE_USER event_time_ms: %d features { key: \"age\" value { ints: 20 } } %s";
         var stub = FeaturesGrpc.newBlockingStub(api.channel);
 
         var _ = api.postJson("/v1/features/update", update.formatted(eventMillis, 36_000, 1));
         var _ = api.postJson("/v1/features/write", write.formatted(eventMillis, false, 2));
-        var _ = stub.updateFeatures(TextFormat.parse(message.formatted(eventMillis, "ids: 3 create_missing: true"), WriteFeaturesRequest.class));
-        var _ = stub.writeFeatures(TextFormat.parse(message.formatted(eventMillis, "ids: 4 ttl_s: 3600"), WriteFeaturesRequest.class));
-        assertThat(api.postJson("/v1/features/update", update.formatted(eventMillis, 3600, 5)).body()).contains("NOTHING_TO_UPDATE");
-        assertThat(api.postJson("/v1/features/write", write.formatted(eventMillis, true, 6)).statusCode()).isEqualTo(200);
-        var _ = stub.writeFeatures(TextFormat.parse(message.formatted(eventMillis, "ids: 7 ttl_s: 3600 ttl_from_event_time: true"), WriteFeaturesRequest.class));
+        var _ = stub.updateFeatures(TextFormat.parse(
+                message.formatted(eventMillis, "ids: 3 create_missing: true"), WriteFeaturesRequest.class));
+        var _ = stub.writeFeatures(
+                TextFormat.parse(message.formatted(eventMillis, "ids: 4 ttl_s: 3600"), WriteFeaturesRequest.class));
+        assertThat(api.postJson("/v1/features/update", update.formatted(eventMillis, 3600, 5))
+                        .body())
+                .contains("NOTHING_TO_UPDATE");
+        assertThat(api.postJson("/v1/features/write", write.formatted(eventMillis, true, 6))
+                        .statusCode())
+                .isEqualTo(200);
+        var _ = stub.writeFeatures(TextFormat.parse(
+                message.formatted(eventMillis, "ids: 7 ttl_s: 3600 ttl_from_event_time: true"),
+                WriteFeaturesRequest.class));
 
-        assertThat(fetchRows(Scope.USER, 1, 2, 3, 4)).allSatisfy(row -> assertThat(row.toValues().get("age").toString()).contains("20"));
+        assertThat(fetchRows(Scope.USER, 1, 2, 3, 4))
+                .allSatisfy(
+                        row -> assertThat(row.toValues().get("age").toString()).contains("20"));
         assertThat(fetchRows(Scope.USER, 5, 6, 7)).containsOnlyNulls();
     }
 
     @Test
     void optionsWithoutAnEffectAreRefused() {
-        String format = "{\"scope\":\"candidate\",\"groups\":[\"default\"],\"%s\":true,\"rows\":[{\"id\":1,\"is_video\":true}]}";
+        String format =
+                "{\"scope\":\"candidate\",\"groups\":[\"default\"],\"%s\":true,\"rows\":[{\"id\":1,\"is_video\":true}]}";
 
-        assertError(api.postJson("/v1/features/write", format.formatted("create_missing")), 400, "INVALID_ARGUMENT", "only to an update");
-        assertError(api.postJson("/v1/features/update", format.formatted("ttl_from_event_time")), 400, "INVALID_ARGUMENT", "has no effect");
-        assertError(api.postJson("/v1/features/update", format.formatted("create_missing")), 400, "INVALID_ARGUMENT", "needs a cold-start row");
+        assertError(
+                api.postJson("/v1/features/write", format.formatted("create_missing")),
+                400,
+                "INVALID_ARGUMENT",
+                "only to an update");
+        assertError(
+                api.postJson("/v1/features/update", format.formatted("ttl_from_event_time")),
+                400,
+                "INVALID_ARGUMENT",
+                "has no effect");
+        assertError(
+                api.postJson("/v1/features/update", format.formatted("create_missing")),
+                400,
+                "INVALID_ARGUMENT",
+                "needs a cold-start row");
     }
 
     @Test

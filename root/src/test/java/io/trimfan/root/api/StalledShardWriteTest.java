@@ -24,6 +24,7 @@ import io.trimfan.root.api.call.ApiLimits;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.PendingWrite;
+import io.trimfan.store.backend.StoreBackend;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -124,7 +125,7 @@ class StalledShardWriteTest {
         if (computeShard(event.id()) == 1) {
             return new PendingWrite(
                     1,
-                    completedFuture(true),
+                    completedFuture(new StoreBackend.Commit(List.of(), completedFuture(true))),
                     completedFuture(List.of(ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING))));
         }
         stalledShards.add(computeShard(event.id()));

@@ -336,7 +336,9 @@ public final class RaftReplica implements AutoCloseable {
                 proofs.getAppliedIndex(),
                 proofAgeMs,
                 detail,
-                Stream.concat(members.stream(), membersOfOtherShards.stream()).toList(), zone, stateMachine.getRuleVersion());
+                Stream.concat(members.stream(), membersOfOtherShards.stream()).toList(),
+                zone,
+                stateMachine.getRuleVersion());
     }
 
     private static @Nullable Long findAgeMs(@Nullable Proof proof) {

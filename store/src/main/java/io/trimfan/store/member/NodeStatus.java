@@ -38,7 +38,7 @@ public record NodeStatus(
         String detail,
         List<StoreMember> members,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer ruleVersion) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer ruleVersion) {
     public static final String UNFINISHED_IMPORT_DETAIL =
             "a restore or copy into the feature store has not finished, so it may lack rows; wait for that command, or if"
                     + " it has failed or was killed, repeat it with a new store";
@@ -65,7 +65,8 @@ public record NodeStatus(
                 proofAgeMs,
                 detail,
                 members,
-                null, null);
+                null,
+                null);
     }
 
     /** Returns the voters of this node's shard. */

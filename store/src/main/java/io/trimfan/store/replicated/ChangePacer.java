@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.core.change.ChangeResult;
-import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.StoreBackend.Commit;

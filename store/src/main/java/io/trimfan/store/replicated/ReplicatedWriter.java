@@ -113,7 +113,8 @@ final class ReplicatedWriter implements ChangeWriter {
     /** Returns the rule version that an event needs. The node checks the other kinds, which have their batches to themselves. */
     private static int getMinRuleVersion(RowChange change) {
         EntityChange.Kind kind = change.change().kind();
-        // Rule version 1 takes a row that omits retired features for another group, and would lose that group's updates.
+        // Rule version 1 takes a row that omits retired features for another group, and would lose that group's
+        // updates.
         return Math.max(
                 kind.isWrite() || kind.isUpdate() ? kind.getMinRuleVersion() : 1,
                 change.layouts().stream().anyMatch(GroupLayout::isOmittingForm) ? 2 : 1);
@@ -122,8 +123,12 @@ final class ReplicatedWriter implements ChangeWriter {
     /** Withholds the changes that the shard cannot apply yet, for which a node would refuse the other calls in their batch too. */
     private Commit commitSupportedChanges(
             ShardWriter writer, List<RowChange> changes, Function<List<RowChange>, Commit> committer) {
-        int minVersion = changes.stream().mapToInt(ReplicatedWriter::getMinRuleVersion).max().orElse(1);
-        int version = minVersion == 1 ? 1 : awaitResult(connector.submitOperation(() -> writer.probeRuleVersion(minVersion)));
+        int minVersion = changes.stream()
+                .mapToInt(ReplicatedWriter::getMinRuleVersion)
+                .max()
+                .orElse(1);
+        int version =
+                minVersion == 1 ? 1 : awaitResult(connector.submitOperation(() -> writer.probeRuleVersion(minVersion)));
         if (version >= minVersion) {
             return committer.apply(changes);
         }

@@ -1,7 +1,7 @@
 package io.trimfan.store.replicated;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -80,7 +80,10 @@ final class ShardWriter {
                         .thenCompose(_ -> requireNonNull(lastCommittingReplica).sendRequest(new Request.ReadStatus()))
                         .thenApply(status -> {
                             // An earlier release shows only whether it has version 2, by its time.
-                            knownRuleVersion = Math.max(knownRuleVersion, requireNonNullElse(status.status().ruleVersion(), status.timeMillis() == null ? 1 : 2));
+                            knownRuleVersion = Math.max(
+                                    knownRuleVersion,
+                                    requireNonNullElse(
+                                            status.status().ruleVersion(), status.timeMillis() == null ? 1 : 2));
                             return knownRuleVersion;
                         });
     }

@@ -105,7 +105,9 @@ class HedgedReadTest {
                                 1,
                                 0L,
                                 "",
-                                List.of(), zone, null),
+                                List.of(),
+                                zone,
+                                null),
                         null);
             }
             scheduler.schedule(

@@ -163,7 +163,9 @@ class ShardWriterTest {
                         1,
                         0L,
                         "",
-                        List.of(), null, null),
+                        List.of(),
+                        null,
+                        null),
                 getNowMillis());
     }
 }

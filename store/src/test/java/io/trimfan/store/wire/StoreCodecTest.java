@@ -149,7 +149,8 @@ final class StoreCodecTest {
                                 4L,
                                 "",
                                 List.of(StoreMember.parse(1, 0, "[::1]:7400", flag)),
-                                flag ? "west" : null, 5),
+                                flag ? "west" : null,
+                                5),
                         flag ? Long.valueOf(number) : null),
                 new Reply.Rows(
                         number, ~number, new byte[][] {bytes, null}, flag ? new long[] {number, 1} : new long[0]),

@@ -58,15 +58,16 @@ record CounterEvent(Kind kind, int value, Long timeMillis, Duration ttl) {
     }
 
     static Map<String, Object> createColdStartRow() {
-        return Map.of("scope", "candidate", "group", CREATED_GROUP, "values", Map.of(CREATED_LIKES, 0, CREATED_SHARES, 0));
+        return Map.of(
+                "scope", "candidate", "group", CREATED_GROUP, "values", Map.of(CREATED_LIKES, 0, CREATED_SHARES, 0));
     }
 
     static Map<String, Object> createModel() {
         List<Map<String, Object>> terms = List.of(
                 Map.of("feature", LIKES, "weight", 1, "null_value", 0),
                 Map.of("feature", SHARES, "weight", RADIX, "null_value", 0),
- Map.of("feature", CREATED_LIKES, "weight", 1, "null_value", 0),
- Map.of("feature", CREATED_SHARES, "weight", RADIX, "null_value", 0));
+                Map.of("feature", CREATED_LIKES, "weight", 1, "null_value", 0),
+                Map.of("feature", CREATED_SHARES, "weight", RADIX, "null_value", 0));
         return Map.of("format", "linear", "terms", terms);
     }
 

@@ -112,7 +112,8 @@ final class EventCheck {
 
     /** Whichever update arrives first creates the group, and the newest one's TTL decides whether that has expired. */
     private void deliverCreatingUpdates(long id, RandomGenerator random) {
-        List<CounterEvent> events = new ArrayList<>(createEvents(List.of(Kind.UPDATE_LIKES, Kind.UPDATE_SHARES), random));
+        List<CounterEvent> events =
+                new ArrayList<>(createEvents(List.of(Kind.UPDATE_LIKES, Kind.UPDATE_SHARES), random));
         events.replaceAll(event -> event.withTtl(LONG_TTL));
         events.set(0, new CounterEvent(Kind.WRITE, 0, events.getFirst().timeMillis(), null));
         boolean expires = random.nextInt(4) == 0;

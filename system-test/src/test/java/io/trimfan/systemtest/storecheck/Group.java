@@ -43,7 +43,8 @@ enum Group {
                 "features",
                 Stream.concat(Stream.of(values()).map(Group::toDefinition), CounterEvent.createDefinitions())
                         .toList(),
- "cold_start", List.of(CounterEvent.createColdStartRow()));
+                "cold_start",
+                List.of(CounterEvent.createColdStartRow()));
     }
 
     static Group ofPartition(String partition) {

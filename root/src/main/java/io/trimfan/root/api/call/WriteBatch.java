@@ -1,6 +1,5 @@
 package io.trimfan.root.api.call;
 
-import io.trimfan.core.row.PackedGroup;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -14,6 +13,7 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.GroupWriter;
+import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.EntityUpdate;
@@ -141,10 +141,16 @@ public final class WriteBatch {
     public void finishRow(long entityId, long eventTimeMillis) {
         if (mode == Mode.UPDATE) {
             List<PackedGroup> initialGroups = options.createsMissing
-                    ? updatedValues.keySet().stream().map(layout -> coldStartGroups.computeIfAbsent(layout, this::packColdStartGroup)).toList()
+                    ? updatedValues.keySet().stream()
+                            .map(layout -> coldStartGroups.computeIfAbsent(layout, this::packColdStartGroup))
+                            .toList()
                     : List.of();
             initialGroups.forEach(group -> addPackedBytes(group.bytes().length));
-            events.add(new EntityUpdate(entityId, updatedValues, eventTimeMillis, setsExpiry ? new EntityUpdate.Renewal(ttlSecondsByGroup, initialGroups) : null));
+            events.add(new EntityUpdate(
+                    entityId,
+                    updatedValues,
+                    eventTimeMillis,
+                    setsExpiry ? new EntityUpdate.Renewal(ttlSecondsByGroup, initialGroups) : null));
             updatedValues = new HashMap<>();
         } else {
             EntityWrite write = new EntityWrite(
@@ -152,7 +158,7 @@ public final class WriteBatch {
                     writers.stream().map(GroupWriter::finish).toList(),
                     eventTimeMillis,
                     ttlSecondsByGroup,
- options.hasEventTtl,
+                    options.hasEventTtl,
                     ttlSource);
             addPackedBytes(write.getByteCount());
             events.add(write);
@@ -161,13 +167,13 @@ public final class WriteBatch {
 
     private void addPackedBytes(long byteCount) {
         packedBytes += byteCount;
-            if (packedBytes > ApiLimits.MAX_PACKED_WRITE_BYTES) {
-                throw new TrimfanException(
-                        Code.TOO_LARGE,
-                        "the rows exceed the limit of %d bytes as stored; send at most %d in one write",
-                        ApiLimits.MAX_PACKED_WRITE_BYTES,
-                        events.size());
-            }
+        if (packedBytes > ApiLimits.MAX_PACKED_WRITE_BYTES) {
+            throw new TrimfanException(
+                    Code.TOO_LARGE,
+                    "the rows exceed the limit of %d bytes as stored; send at most %d in one write",
+                    ApiLimits.MAX_PACKED_WRITE_BYTES,
+                    events.size());
+        }
     }
 
     private PackedGroup packColdStartGroup(GroupLayout layout) {
@@ -176,7 +182,8 @@ public final class WriteBatch {
                 .map(row -> PackedGroup.of(layout, row.values()))
                 .findAny()
                 .orElseThrow(() -> invalidArgument(
-                        "create_missing needs a cold-start row, which %s group '%s' lacks", scope, layout.getGroup().name()));
+                        "create_missing needs a cold-start row, which %s group '%s' lacks",
+                        scope, layout.getGroup().name()));
     }
 
     /** Returns {@code error} with the index of the current row added. */

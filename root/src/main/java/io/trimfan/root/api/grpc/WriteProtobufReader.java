@@ -100,7 +100,12 @@ final class WriteProtobufReader {
                 default -> input.skipField(tag);
             }
         }
-        WriteBatch batch = new WriteBatch(catalog, toScope(scopeNumber), groups, mode, new WriteBatch.Options(ttlSeconds, hasEventTtl, createsMissing));
+        WriteBatch batch = new WriteBatch(
+                catalog,
+                toScope(scopeNumber),
+                groups,
+                mode,
+                new WriteBatch.Options(ttlSeconds, hasEventTtl, createsMissing));
         long[] ids = idList.copyIds();
         long[] eventTimes = resolveEventTimes(batchTime, rowTimes.copyIds(), ids.length);
         addRows(

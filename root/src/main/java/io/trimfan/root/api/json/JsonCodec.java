@@ -75,6 +75,11 @@ public enum JsonCodec implements ApiCodec {
         return new WriteJsonReader().readWriteRequest(body, catalog, mode);
     }
 
+    /** Decodes a stream's record: the body of a write, update or deletion, with the further key {@code operation}. */
+    public EventBatch decodeStreamRecord(byte[] body, Catalog catalog) {
+        return new WriteJsonReader().readStreamRecord(body, catalog);
+    }
+
     @Override
     public HttpData encodeWriteResponse(BatchResult result) {
         ObjectNode response = Json.MAPPER.createObjectNode();

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the JSON body of one write, update or deletion. */
 final class WriteJsonReader {
+    private static final String OPERATION_KEY = "operation";
     private static final String EVENT_TIME_KEY = "event_time_ms";
 
+    private @Nullable String operation;
     private @Nullable Scope scope;
     private List<String> groups = List.of();
     private long @Nullable [] ids;
@@ -32,6 +34,29 @@ final class WriteJsonReader {
     private boolean createsMissing;
     private @Nullable Long rowId;
     private long rowEventTimeMillis;
+
+    EventBatch readStreamRecord(byte[] body, Catalog catalog) {
+        JsonFields.readDocument(body, (key, parser) -> {
+            if (key.equals(OPERATION_KEY)) {
+                operation = JsonFields.readString(parser, key);
+            }
+            parser.skipChildren();
+        });
+        return switch (JsonFields.requireField(operation, OPERATION_KEY)) {
+            case "write" -> readWriteRequest(body, catalog, WriteBatch.Mode.REPLACE);
+            case "update" -> readWriteRequest(body, catalog, WriteBatch.Mode.UPDATE);
+            case "delete" -> readDeleteRequest(body);
+            default ->
+                throw invalidArgument("operation is '%.100s', expected 'write', 'update' or 'delete'", operation);
+        };
+    }
+
+    /** Throws, unless {@code key} is a stream record's operation. */
+    private void checkOtherKey(String key, String... expectedKeys) {
+        if (operation == null || !key.equals(OPERATION_KEY)) {
+            throw JsonFields.createUnknownKeyError(key, expectedKeys);
+        }
+    }
 
     // Two passes, because the rows can be decoded only after scope and groups, which may follow them.
     EventBatch readWriteRequest(byte[] body, Catalog catalog, WriteBatch.Mode mode) {
@@ -48,13 +73,22 @@ final class WriteJsonReader {
                     parser.skipChildren();
                 }
                 default ->
-                    throw JsonFields.createUnknownKeyError(key, "scope", "groups", "rows", EVENT_TIME_KEY, "ttl_s", "ttl_from_event_time", "create_missing");
+                    checkOtherKey(
+                            key,
+                            "scope",
+                            "groups",
+                            "rows",
+                            EVENT_TIME_KEY,
+                            "ttl_s",
+                            "ttl_from_event_time",
+                            "create_missing");
             }
         });
         if (scope == null || !hasRows) {
             throw invalidArgument("the keys 'scope' and 'rows' are required");
         }
-        WriteBatch batch = new WriteBatch(catalog, scope, groups, mode, new WriteBatch.Options(ttlSeconds, hasEventTtl, createsMissing));
+        WriteBatch batch = new WriteBatch(
+                catalog, scope, groups, mode, new WriteBatch.Options(ttlSeconds, hasEventTtl, createsMissing));
         JsonFields.readDocument(body, (key, parser) -> {
             if (key.equals("rows")) {
                 JsonFields.readArray(parser, key, ApiLimits.MAX_ENTITY_COUNT, () -> readRow(parser, batch));
@@ -71,7 +105,7 @@ final class WriteJsonReader {
                 case "scope" -> scope = readScope(parser);
                 case EVENT_TIME_KEY -> eventTimeMillis = readEventTime(parser);
                 case "ids" -> ids = JsonFields.readEntityIds(parser, key);
-                default -> throw JsonFields.createUnknownKeyError(key, "scope", "ids", EVENT_TIME_KEY);
+                default -> checkOtherKey(key, "scope", "ids", EVENT_TIME_KEY);
             }
         });
         return new EventBatch(
