@@ -223,7 +223,8 @@ class StreamingWritesTest {
         assertRefused(WRITE, "'rows':[{'id':50,'likes':1},{'id':51,'likes':1" + microseconds + "}]", "row 1");
         assertRefused(DELETE, "'ids':[50]" + microseconds, "in the future");
         assertRefused(WRITE, rows + ",'ttl_s':-1", "ttl_s is -1");
-        assertRefused(UPDATE, rows + ",'ttl_s':5", "only to a write");
+        assertRefused(UPDATE, rows + ",'ttl_s':-1", "ttl_s is -1");
+        assertRefused(WRITE, rows + ",'create_missing':true", "only to an update");
         assertRefused(UPDATE, "'rows':[{'id':50,'likes':null}]", "not nullable");
         assertThat(sendChange(UPDATE, "'rows':[{'id':50}]").findValuesAsText("reason"))
                 .containsExactly("NOTHING_TO_UPDATE");

@@ -14,8 +14,8 @@ import org.rocksdb.RocksDBException;
  * writes about as much as keeping the values in the tables. See journal/users-on-disk.md.
  */
 public final class BlobCollector implements AutoCloseable {
-    /** The share of the blob files that one round rewrites, oldest first. The snapshot keeps the old ones until it is replaced. */
-    private static final double FILE_FRACTION_PER_ROUND = 0.25;
+    /** A round rewrites the oldest of this many parts of the blob files. The snapshot keeps the old ones until it is replaced. */
+    private static final int ROUNDS_PER_CYCLE = 4;
 
     private static final int DATABASE_BYTES_PER_GARBAGE_BYTE = 3;
 
@@ -47,7 +47,9 @@ public final class BlobCollector implements AutoCloseable {
             return;
         }
         estimatedGarbageBytes.set(0);
-        setCollectionEnabled(true);
+        long fileCount = Math.max(1, rocks.getLongProperty("rocksdb.num-blob-files"));
+        // RocksDB rounds the number of files down, which could leave none.
+        setCollectedFraction(Math.min(1, (Math.ceilDiv(fileCount, ROUNDS_PER_CYCLE) + 0.5) / fileCount));
         try {
             rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, compaction);
         } catch (RocksDBException e) {
@@ -56,7 +58,7 @@ public final class BlobCollector implements AutoCloseable {
             }
             throw e;
         }
-        setCollectionEnabled(false);
+        setCollectedFraction(0);
         recordGarbage(readKnownGarbageBytes());
     }
 
@@ -64,10 +66,10 @@ public final class BlobCollector implements AutoCloseable {
         return rocks.getLongProperty("rocksdb.live-blob-file-garbage-size");
     }
 
-    private void setCollectionEnabled(boolean enabled) throws RocksDBException {
+    private void setCollectedFraction(double fileFraction) throws RocksDBException {
         rocks.setOptions(MutableColumnFamilyOptions.builder()
-                .setEnableBlobGarbageCollection(enabled)
-                .setBlobGarbageCollectionAgeCutoff(FILE_FRACTION_PER_ROUND)
+                .setEnableBlobGarbageCollection(fileFraction > 0)
+                .setBlobGarbageCollectionAgeCutoff(fileFraction)
                 .build());
     }
 

@@ -62,6 +62,9 @@ final class Database implements AutoCloseable {
     private final BlobCollector blobCollector;
     private final int minBlobBytes;
 
+    /** Only the writing thread uses it. A round that began before the write would reset the count and miss the garbage. */
+    private long replacedBytes;
+
     /** Opens or creates a database, and verifies all of its files. {@code failureListener} hears of later errors. */
     Database(Path directory, RowOptions rowOptions, Consumer<Throwable> failureListener) throws IOException {
         this.directory = directory;
@@ -126,7 +129,7 @@ final class Database implements AutoCloseable {
     /** Notes that a write is about to replace or delete a value of {@code byteCount} bytes. */
     void recordReplacement(long byteCount) {
         if (byteCount >= minBlobBytes) {
-            blobCollector.recordGarbage(byteCount);
+            replacedBytes += byteCount;
         }
     }
 
@@ -245,6 +248,8 @@ final class Database implements AutoCloseable {
         } catch (RocksDBException e) {
             throw reportFailure(e);
         }
+        blobCollector.recordGarbage(replacedBytes);
+        replacedBytes = 0;
         values.forEach((key, value) -> {
             if (Keys.isEntity(key.array())) {
                 cache.writeValue(key.array(), value);
