@@ -19,6 +19,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.TtlSource;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
@@ -275,7 +276,9 @@ final class FailedWriteTest {
                                     "findDeadlineClock",
                                     _ -> upgraded.get() ? replica.findDeadlineClock() : null,
                                     "supportsDeadlines",
-                                    _ -> upgraded.get()));
+                                    _ -> upgraded.get(),
+                                    "getStatus",
+                                    _ -> replica.getStatus().toLegacyStatus()));
                     FeatureStore store = FeatureStore.open("trimfan://" + address)) {
                 CompletableFuture<?> refused = store.writeRows(CANDIDATE, omitting);
                 awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, TestRows.GROUP)));
@@ -284,6 +287,38 @@ final class FailedWriteTest {
 
                 upgraded.set(true);
                 long revision = awaitResult(store.writeRows(CANDIDATE, omitting))[0];
+                assertThat(TestRows.readRevisions(replica, 1)).containsExactly(revision);
+            }
+        }
+    }
+
+    @Test
+    void ttlFromTheEventTimeWaitsForRuleVersion5(@TempDir Path directory) throws IOException {
+        List<EntityWrite> writes = List.of(new EntityWrite(
+                0,
+                List.of(TestRows.GROUP),
+                System.currentTimeMillis(),
+                Map.of("topics", 3600L),
+                true,
+                TtlSource.REQUEST));
+        AtomicBoolean upgraded = new AtomicBoolean();
+        try (TestStore nodes = new TestStore(directory, 1)) {
+            nodes.startAll();
+            ShardReplica replica = nodes.getReplica(1);
+            try (StoreServer _ = serveReplica(
+                            replica,
+                            "getStatus",
+                            _ -> upgraded.get()
+                                    ? replica.getStatus()
+                                    : replica.getStatus().toLegacyStatus());
+                    FeatureStore store = FeatureStore.open("trimfan://" + address)) {
+                CompletableFuture<?> refused = store.writeRows(CANDIDATE, writes);
+                awaitResult(store.writeRows(CANDIDATE, createWrites(1, 1, TestRows.GROUP)));
+                assertFailure(refused, Code.UNAVAILABLE, "upgrade all of the store's nodes");
+                assertThat(TestRows.readRevisions(replica, 1)).containsExactly(0L);
+
+                upgraded.set(true);
+                long revision = awaitResult(store.writeRows(CANDIDATE, writes))[0];
                 assertThat(TestRows.readRevisions(replica, 1)).containsExactly(revision);
             }
         }
@@ -305,13 +340,15 @@ final class FailedWriteTest {
                 address,
                 Credentials.NONE,
                 Reflection.newProxy(ShardReplica.class, (_, method, arguments) -> {
-                    if (method.getName().equals("getStatus")) {
-                        String json = new String(Json.toBytes(replica.getStatus()), UTF_8)
+                    Function<Object[], ?> replacement = replacementsByMethodName.get(method.getName());
+                    Object result =
+                            replacement != null ? replacement.apply(arguments) : method.invoke(replica, arguments);
+                    if (result instanceof NodeStatus status) {
+                        String json = new String(Json.toBytes(status), UTF_8)
                                 .replaceAll("\"port\":\\d+", "\"port\":" + address.getPort());
                         return Json.parse(json.getBytes(UTF_8), NodeStatus.class, "the status");
                     }
-                    Function<Object[], ?> replacement = replacementsByMethodName.get(method.getName());
-                    return replacement != null ? replacement.apply(arguments) : method.invoke(replica, arguments);
+                    return result;
                 }),
                 new RequestMeters(new SimpleMeterRegistry(), Tags.empty()));
     }
