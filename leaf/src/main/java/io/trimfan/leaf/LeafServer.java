@@ -3,6 +3,7 @@ package io.trimfan.leaf;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.trimfan.core.BackgroundPriority;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
@@ -70,6 +71,8 @@ public final class LeafServer implements AutoCloseable {
         TableMemory tableMemory = new TableMemory(options.rowCacheBytes());
         memory = new LeafMemory(tableMemory, node.threadCount(), this::collectGarbage);
         EventLoopScheduler streamScheduler = streamLoop.getSchedulers().getFirst();
+        // A load would otherwise take the cores that frames need.
+        streamScheduler.execute(BackgroundPriority::applyToCurrentThread);
         StreamBudget budget = new StreamBudget(streamScheduler.getNanoTime());
         rows = new RowAssembler(tableMemory, budget, meterRegistry);
         TlsFiles tls = node.credentials().getTls();

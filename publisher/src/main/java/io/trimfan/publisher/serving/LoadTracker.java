@@ -32,6 +32,8 @@ final class LoadTracker {
     private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(2);
     /** A node is slow if the whole table would take longer, which is about the time that a rollback can wait. */
     private static final long TARGET_LOAD_NANOS = SECONDS.toNanos(20);
+    /** Rates that differ by less are equal, within the noise of one interval. */
+    private static final double MIN_SPEEDUP = 1.3;
     /** A node that gets nothing from this many relays in a row cannot reach relays, as behind a firewall. */
     private static final int MAX_FAILURE_COUNT = 2;
     /** A child that is behind its source by less than this share of the table is waiting for it. */
@@ -53,8 +55,10 @@ final class LoadTracker {
         long checkedNanos;
         /** The number of consecutive intervals in which it was slow. */
         int slowCount;
-        /** A load that has not been measured with its present source is neither slow nor fast. */
-        boolean isFast;
+        /** The share of the table per nanosecond in the last interval, or NaN before one with the present source. */
+        double rate = Double.NaN;
+        /** Whether it has had to hand the publisher's stream to its child. */
+        boolean wasDemoted;
         /** Whether it got nothing in the last interval although its source had more, or a child cannot connect to it. */
         boolean hasFailed;
 
@@ -78,12 +82,16 @@ final class LoadTracker {
             return slowCount > 0;
         }
 
+        boolean isFasterThan(Load other) {
+            return rate > MIN_SPEEDUP * other.rate;
+        }
+
         void setSource(String address, boolean isPublisher) {
             source = address;
             isDirect = isPublisher;
             checkedReport = null;
             slowCount = 0;
-            isFast = false;
+            rate = Double.NaN;
             hasFailed = false;
         }
     }
@@ -173,8 +181,8 @@ final class LoadTracker {
         private void measureProgress(Load load) {
             double progress = load.getFraction()
                     - Objects.requireNonNull(load.checkedReport).loadedFraction();
-            load.isFast = progress * TARGET_LOAD_NANOS >= load.reportNanos - load.checkedNanos;
-            load.slowCount = load.isFast ? 0 : load.slowCount + 1;
+            load.rate = progress / (load.reportNanos - load.checkedNanos);
+            load.slowCount = load.rate * TARGET_LOAD_NANOS < 1 ? load.slowCount + 1 : 0;
             Load source = loadByAddress.get(load.source);
             load.hasFailed = !load.isDirect
                     && progress == 0
@@ -211,17 +219,21 @@ final class LoadTracker {
         private void improveSource(Load load) {
             Load relay = findRelay(load);
             Load source = loadByAddress.get(load.source);
-            if (relay != null && (load.isDirect || relay.isFast)) {
+            if (relay != null && (load.isDirect || relay.isFasterThan(load))) {
                 load.setSource(relay.getAddress(), false);
-            } else if (source != null && !source.isFast) {
+            } else if (source != null && !source.isFasterThan(load)) {
                 if (source.isDirect
                         && source.isSlow()
+                        && !load.wasDemoted
+                        && countChildren(load) < MAX_CHILD_COUNT
                         && source.getFraction() - load.getFraction() < MAX_PIPELINE_FRACTION) {
+                    source.wasDemoted = true;
                     source.setSource(load.getAddress(), false);
                     assignPublisher(load);
                 }
             } else if (!load.isDirect
                     && load.slowCount > 1
+                    && (source == null || !source.isSlow())
                     && loads.stream().filter(other -> other.isDirect).count() < MAX_CHILD_COUNT) {
                 assignPublisher(load);
             }
@@ -235,7 +247,8 @@ final class LoadTracker {
                             && relay.getFraction() >= load.getFraction()
                             && countChildren(relay) < MAX_CHILD_COUNT
                             && !isDescendant(relay, load))
-                    .min(Comparator.comparing((Load relay) -> load.isSlow() ? !relay.isFast : relay.isSlow())
+                    .min(Comparator.comparing(
+                                    (Load relay) -> load.isSlow() ? !relay.isFasterThan(load) : relay.isSlow())
                             .thenComparingLong(this::countChildren)
                             .thenComparingDouble(relay -> -relay.getFraction()))
                     .orElse(null);

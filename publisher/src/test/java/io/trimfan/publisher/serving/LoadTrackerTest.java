@@ -45,6 +45,7 @@ final class LoadTrackerTest {
     private final List<Leaf> leaves = new ArrayList<>();
     private List<String> publishers = listPublishers(6);
     private LoadTracker tracker = new LoadTracker();
+    private double healthyRate = LEAF_GIGABYTES_PER_SECOND;
     private int step;
     private double publishedSize;
 
@@ -90,6 +91,15 @@ final class LoadTrackerTest {
         assertLoads(35, 2);
     }
 
+    /** No leaf is fast enough for the tracker's target, so only a comparison of their rates finds those to bypass. */
+    @Test
+    void leavesBypassSlowerOnesWhenAllAreSlow() {
+        healthyRate = 0.1;
+        IntStream.range(0, LEAF_COUNT)
+                .forEach(index -> leaves.get(index).receiveRate = index % 9 == 0 ? 0.03 : healthyRate);
+        assertLoads(60, 1.5);
+    }
+
     @Test
     void leavesBypassThoseThatHaveCrashed() {
         runSteps(3000 / STEP_MILLIS);
@@ -117,9 +127,8 @@ final class LoadTrackerTest {
     private void assertLoads(double maxSeconds, double maxCopyCount) {
         while (step < 600_000 / STEP_MILLIS
                 && leaves.stream()
-                        .anyMatch(leaf -> !leaf.crashed
-                                && leaf.receiveRate == LEAF_GIGABYTES_PER_SECOND
-                                && leaf.loaded < leaf.size)) {
+                        .anyMatch(
+                                leaf -> !leaf.crashed && leaf.receiveRate == healthyRate && leaf.loaded < leaf.size)) {
             runSteps(1);
         }
         double distinctSize = leaves.stream()

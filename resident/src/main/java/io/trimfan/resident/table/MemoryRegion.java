@@ -2,6 +2,7 @@ package io.trimfan.resident.table;
 
 import static io.trimfan.core.NativeMemory.ALL;
 
+import io.trimfan.core.BackgroundPriority;
 import io.trimfan.core.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -84,6 +85,7 @@ public final class MemoryRegion {
 
     /** The advice changes no content, so it is harmless just after {@link #freeMemory}. */
     private void commitPages() {
+        BackgroundPriority.applyToCurrentThread();
         // One call per page, because a call blocks every mmap of the process.
         for (long offset; (offset = nextUncommittedOffset.getAndAdd(HUGE_PAGE_SIZE)) < getSize(); ) {
             NativeAllocator.advisePages(
