@@ -87,7 +87,9 @@ final class MeasuredVersion {
     private final RowDigest digest = new RowDigest();
     private final long[] ids = new long[ROW_COUNT];
     private final long[] revisions = new long[ROW_COUNT];
-    private final float[] scores = new float[ROW_COUNT];
+    /** Also has room for the warm-up's frames. */
+    private final float[] scores = new float[Math.max(ROW_COUNT, ColumnTile.MAX_ROW_COUNT)];
+
     private boolean usesTiles;
 
     /** Checks each kind of payload of {@code firstFrame} against the reference scorer, for some users. */
@@ -176,7 +178,7 @@ final class MeasuredVersion {
                 case 2 -> timeTiledFrame(user, ordinals);
                 default -> timePlainFrame(user);
             };
-            checkState(Arrays.equals(scores, expected), "payload kind=%s has wrong scores for user=%s", kind, user);
+            checkState(Arrays.equals(scores, 0, ROW_COUNT, expected, 0, ROW_COUNT), "payload kind=%s has wrong scores for user=%s", kind, user);
         }
     }
 

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * and removes 10; tiles instead of word columns; and plain frames. Figures are medians per model, and their mean over the workload's partitions.
  *
  * <p>Arguments: a workload file, and optionally the indexes of the models to measure. The system properties {@code cases}
- * and {@code rounds} narrow or lengthen a run for a profiler.
+ * and {@code rounds} narrow or lengthen a run for a profiler, and {@code rows} is the size of a frame.
  */
 public final class ResidentFrameMeasurement {
     private static final int FRAME_COUNT = 3_000;

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** A workload's values. Candidate {@code i} has ordinal {@code i}, its own key, and the values of one of a few thousand rows. */
 final class SampleData {
     static final int CONTENT_COUNT = 1 << 13;
-    static final int ROW_COUNT = 900;
+    static final int ROW_COUNT = Integer.getInteger("rows", 900);
 
     private static final int BLOCK_ROW_COUNT = 1 << 11;
 
