@@ -178,7 +178,11 @@ final class MeasuredVersion {
                 case 2 -> timeTiledFrame(user, ordinals);
                 default -> timePlainFrame(user);
             };
-            checkState(Arrays.equals(scores, 0, ROW_COUNT, expected, 0, ROW_COUNT), "payload kind=%s has wrong scores for user=%s", kind, user);
+            checkState(
+                    Arrays.equals(scores, 0, ROW_COUNT, expected, 0, ROW_COUNT),
+                    "payload kind=%s has wrong scores for user=%s",
+                    kind,
+                    user);
         }
     }
 

@@ -166,7 +166,7 @@ public final class CompiledModel {
             }
             case MASK -> {
                 MaskTrees trees = new MaskTrees(ensemble, new ScanTrees(ensemble));
-                yield new Variant(() -> new WordTreeScorer(ensemble, trees)::scoreAnyBatch, WarmUp.WORD_TREES);
+                yield new Variant(() -> new WordTreeScorer(ensemble, trees)::scoreAnyBatch, WarmUp.MASK);
             }
             case INDEX -> {
                 IndexTrees trees = new IndexTrees(ensemble);

@@ -53,6 +53,10 @@ final class InputBins {
         return Double.isNaN(value) ? MISSING_KEY : bits ^ ((bits >> 63) >>> 1);
     }
 
+    int getBinCount() {
+        return cutKeys.length + 1;
+    }
+
     /** Returns the first bin above {@code cut}, which is one of the cuts, or NaN for the first bin of present values. */
     int getBinAbove(double cut) {
         return Arrays.binarySearch(cutKeys, toKey(cut)) + 1;

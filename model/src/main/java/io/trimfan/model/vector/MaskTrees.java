@@ -11,8 +11,10 @@ import io.trimfan.model.tree.Precision;
 import io.trimfan.model.tree.TreeNode;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -24,7 +26,7 @@ import java.util.stream.IntStream;
  * <em>subtrees</em>. The splits above one are its <em>guards</em>, which send other rows to a last leaf of -0.0. Adding that
  * changes no sum.
  *
- * <p>A split that no word column can answer tests ranges of {@link BinnedInputs} instead.
+ * <p>A split that no word column can answer tests ranges or bitsets of {@link BinnedInputs} instead.
  */
 final class MaskTrees {
     /** {@link WordKernels#addLeaves} selects a leaf's value from at most four vectors. */
@@ -32,6 +34,9 @@ final class MaskTrees {
 
     static final int GUARD_LEAF = 1 << (MAX_LEAF_COUNT - 1);
     static final int LEAF_TABLE_SIZE = MAX_LEAF_COUNT * Float.BYTES;
+
+    /** The number of range tests that cost as much as the test of one chunk. */
+    static final int RANGES_PER_BITSET = 2;
 
     /** In larger trees, {@link ScanTreeScorer} gains more by skipping the subtrees that no row reaches. */
     private static final int MAX_TREE_LEAF_COUNT = 256;
@@ -46,7 +51,7 @@ final class MaskTrees {
     /**
      * Keeps only {@code keptLeaves} in the rows where {@code element + addend > bound}, with the element in an int's high bits.
      *
-     * @param column the index of an input, or the number of inputs plus an index in {@link BinnedInputs}
+     * @param column the index of an input, or the number of inputs plus a column of {@link BinnedInputs}
      */
     private record RowSplit(int subtree, int column, int addend, int bound, int keptLeaves) {
         RowSplit withLeaves(int newSubtree, int newKeptLeaves) {
@@ -65,6 +70,18 @@ final class MaskTrees {
         }
     }
 
+    /** Keeps only {@code keptLeaves} in the rows whose bin is in {@code bitset}, which covers one chunk. */
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record SetSplit(int binColumn, int chunk, int keptLeaves, int[] bitset) {
+        /** In the order of {@link WordKernels#applySetSplits}. */
+        IntStream streamFields() {
+            int offset = Math.multiplyExact(binColumn, WordLayout.COLUMN_SIZE);
+            return IntStream.concat(
+                    IntStream.of(offset, offset + (1 + chunk) * WordLayout.COLUMN_SIZE, keptLeaves),
+                    Arrays.stream(bitset));
+        }
+    }
+
     private record Guard(int node, int outcome) {}
 
     final ScanTrees source;
@@ -76,6 +93,10 @@ final class MaskTrees {
     // The row splits in the order of their subtrees: the fields of each, and its subtree.
     final int[] splitFields;
     final int[] splitSubtrees;
+
+    // The fields of each SetSplit; and by subtree the index of its first, followed by their end.
+    final int[] setSplitFields;
+    final int[] setSplitStarts;
 
     /** The nullable inputs that row splits read. */
     final int[] nullableInputs;
@@ -95,6 +116,7 @@ final class MaskTrees {
 
     private static final class Subtree {
         final double[] values = new double[MAX_LEAF_COUNT];
+        final List<SetSplit> setSplits = new ArrayList<>();
         int leafCount;
         int leaves;
         int guardLeaf;
@@ -116,6 +138,15 @@ final class MaskTrees {
         requestSplits.clear();
         splitFields = rowSplits.stream().flatMapToInt(RowSplit::streamFields).toArray();
         splitSubtrees = rowSplits.stream().mapToInt(RowSplit::subtree).toArray();
+        setSplitFields = subtrees.stream()
+                .flatMap(subtree -> subtree.setSplits.stream())
+                .flatMapToInt(SetSplit::streamFields)
+                .toArray();
+        setSplitStarts = new int[subtrees.size() + 1];
+        for (int index = 0; index < subtrees.size(); index++) {
+            setSplitStarts[index + 1] =
+                    setSplitStarts[index] + subtrees.get(index).setSplits.size() * WordKernels.SET_SPLIT_LENGTH;
+        }
         nullableInputs = rowSplits.stream()
                 .map(RowSplit::column)
                 .filter(column -> column < source.inputs.length && source.inputs[column].nullable())
@@ -234,8 +265,18 @@ final class MaskTrees {
             rowSplits.add(outcome == getHighOutcome(node) ? split : split.negateComparison());
             return;
         }
-        int column = source.inputs.length + binnedInputs.indexOf(getSplit(node));
-        for (BinnedInputs.BinRange range : listRanges(node, outcome)) {
+        int binColumn = binnedInputs.getBinColumn(getSplit(node));
+        List<BinnedInputs.BinRange> ranges = listRanges(node, outcome);
+        if (getSplit(node) instanceof TreeNode.CategoricalSplit) {
+            Map<Integer, int[]> bitsets = BinnedInputs.createBitsets(ranges);
+            if (bitsets.size() * RANGES_PER_BITSET < ranges.size()) {
+                bitsets.forEach((chunk, bitset) ->
+                        subtrees.getLast().setSplits.add(new SetSplit(binColumn, chunk, keptLeaves, bitset)));
+                return;
+            }
+        }
+        int column = source.inputs.length + binColumn;
+        for (BinnedInputs.BinRange range : ranges) {
             // The addend rotates the range to the highest ints.
             int addend = Integer.MAX_VALUE - (range.end() - 1);
             rowSplits.add(new RowSplit(subtree, column, addend, range.first() - 1 + addend, keptLeaves));
@@ -301,7 +342,7 @@ final class MaskTrees {
     }
 
     private boolean isBinned(int node) {
-        return binnedInputs.indexOf(getSplit(node)) >= 0;
+        return binnedInputs.containsSplit(getSplit(node));
     }
 
     private boolean isRowSplit(int node) {

@@ -24,7 +24,7 @@ final class TreeCosts {
     private static final double MIN_SAVED_NANOS = 30_000;
 
     /** Each scoring thread has a list of these, of 16 bytes each. */
-    private static final int MAX_MASK_RANGE_COUNT = 500_000;
+    private static final int MAX_MASK_RANGE_COUNT = 250_000;
 
     private final TreeEnsemble ensemble;
     private final InputColumn[] inputs;
@@ -99,7 +99,7 @@ final class TreeCosts {
                         + rowCount * treeCount;
             }
             case MASK -> estimateMaskNanos();
-            case TRAVERSAL -> 6 * stepCount + 25.0 * inputs.length + 2 * valueCount;
+            case TRAVERSAL -> 6 * stepCount + 20 * predicateCallCount + 25.0 * inputs.length + 2 * valueCount;
         };
     }
 
@@ -128,10 +128,7 @@ final class TreeCosts {
         }
         InputColumn input = inputs[split.inputIndex()];
         if (input.perCandidate()) {
-            // Adjacent categories share a range, so this is an upper bound.
-            int rangeCount = split instanceof TreeNode.CategoricalSplit categorical
-                    ? categorical.categories().size()
-                    : 1;
+            int rangeCount = estimateRangeCount(split);
             maskRangeCount += weight * rangeCount;
             reachedMaskRangeCount += reachedWeight * rangeCount;
             if (BinnedInputs.needsBins(ensemble, input, split)) {
@@ -146,6 +143,17 @@ final class TreeCosts {
             countMaskSplits(child, childLeafCount, weight, reachedWeight * share);
             childLeafCount = leafCount - childLeafCount;
         }
+    }
+
+    /** Returns the cost of a split on a candidate feature in {@link TreeAlgorithm#MASK}, as a number of range tests. */
+    private static int estimateRangeCount(TreeNode.Split split) {
+        if (!(split instanceof TreeNode.CategoricalSplit categorical)) {
+            return 1;
+        }
+        // Adjacent categories share a range, and unused ones a bin.
+        int maxCategory = categorical.categories().stream().reduce(0, Math::max);
+        int chunkCount = maxCategory / BinnedInputs.CHUNK_BIN_COUNT + 1;
+        return Math.min(categorical.categories().size(), chunkCount * MaskTrees.RANGES_PER_BITSET);
     }
 
     private static double estimateMoveCount(TreeNode node) {

@@ -23,7 +23,8 @@ enum WarmUp {
     TRAVERSAL,
     NETWORK,
     WORD_LINEAR,
-    WORD_TREES;
+    WORD_TREES,
+    MASK;
 
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -50,7 +51,7 @@ enum WarmUp {
     }
 
     private boolean scoreUntilCompiled() {
-        WarmUpData data = new WarmUpData(this == WORD_LINEAR || this == WORD_TREES);
+        WarmUpData data = new WarmUpData(this == WORD_LINEAR || this == WORD_TREES || this == MASK);
         BatchScorer scorer = compileModel(data).createScorer();
         TiledBatch[] batches = data.createBatches();
         float[] scores = new float[WarmUpData.MAX_ROW_COUNT];
@@ -77,6 +78,7 @@ enum WarmUp {
             case FLOAT32_SCAN, WORD_TREES ->
                 CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.SCAN);
             case FLOAT64_SCAN -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT64), TreeAlgorithm.SCAN);
+            case MASK -> CompiledModel.compile(data.createCategoricalEnsemble(), TreeAlgorithm.MASK);
             case INDEX -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.INDEX);
             case TRAVERSAL -> CompiledModel.compile(data.createEnsemble(Precision.FLOAT32), TreeAlgorithm.TRAVERSAL);
             case NETWORK -> CompiledModel.compile(data.createNetwork());

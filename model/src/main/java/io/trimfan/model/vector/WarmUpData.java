@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.trimfan.core.NativeMemory;
 import io.trimfan.core.catalog.Signature;
@@ -73,6 +74,19 @@ final class WarmUpData {
                     inputIndex, Double.POSITIVE_INFINITY, true, createTree(0, 0), createTree(0, 0)));
         }
         return new TreeEnsemble(signature, precision, inputs, 0, trees, Link.IDENTITY);
+    }
+
+    /** Adds trees with one and two categorical splits of many ranges. */
+    TreeEnsemble createCategoricalEnsemble() {
+        TreeEnsemble numeric = createEnsemble(Precision.FLOAT32);
+        List<TreeNode> trees = new ArrayList<>(numeric.trees());
+        TreeNode tree = createTree(0, 0);
+        for (int depth = 0; depth < 2; depth++) {
+            tree = new TreeNode.CategoricalSplit(
+                    numeric.inputs().size() - 1, ImmutableSet.of(1, 3, 5, 7), 0, false, tree, createTree(0, 0));
+            trees.add(tree);
+        }
+        return new TreeEnsemble(signature, Precision.FLOAT32, numeric.inputs(), 0, trees, Link.IDENTITY);
     }
 
     TiledBatch[] createBatches() {

@@ -40,6 +40,13 @@ final class WordKernels {
     static final int KEPT_LEAVES_INDEX = 3;
     static final int SPLIT_LENGTH = 4;
 
+    // The ints of a set split: the offsets of its columns of bins and of bits, its kept leaves, and a vector of its
+    // bitset.
+    private static final int BIT_COLUMN_INDEX = 1;
+    private static final int SET_KEPT_LEAVES_INDEX = 2;
+    private static final int BITSET_INDEX = 3;
+    static final int SET_SPLIT_LENGTH = BITSET_INDEX + INT_LANE_COUNT;
+
     // The ints of a subtree: its index, the start and the end of its splits, and its reachable leaves.
     static final int SPLIT_START_INDEX = 1;
     static final int SPLIT_END_INDEX = 2;
@@ -262,6 +269,26 @@ final class WordKernels {
                     leaves6.intoMemorySegment(ALL, target + 6 * VECTOR_SIZE, LITTLE_ENDIAN);
                     leaves7.intoMemorySegment(ALL, target + 7 * VECTOR_SIZE, LITTLE_ENDIAN);
                 }
+            }
+        }
+    }
+
+    /** Clears leaves in the column {@code masks}, for the set splits from int {@code from}; see {@link BinnedInputs}. */
+    static void applySetSplits(long binnedColumns, int[] splits, int from, int to, long masks) {
+        long target = boundAddress(masks);
+        for (int split = from; split != to; split += SET_SPLIT_LENGTH) {
+            long bins = boundAddress(binnedColumns + splits[split]);
+            long bits = boundAddress(binnedColumns + splits[split + BIT_COLUMN_INDEX]);
+            IntVector kept = IntVector.broadcast(INTS, splits[split + SET_KEPT_LEAVES_INDEX]);
+            IntVector bitset = IntVector.fromArray(INTS, splits, split + BITSET_INDEX);
+            for (int offset = 0; offset < COLUMN_SIZE; offset += (int) VECTOR_SIZE) {
+                VectorMask<Integer> isOutside = IntVector.fromMemorySegment(INTS, ALL, bins + offset, LITTLE_ENDIAN)
+                        .lanewise(LSHR, Integer.numberOfTrailingZeros(Integer.SIZE))
+                        .selectFrom(bitset)
+                        .and(IntVector.fromMemorySegment(INTS, ALL, bits + offset, LITTLE_ENDIAN))
+                        .eq(0);
+                IntVector leaves = IntVector.fromMemorySegment(INTS, ALL, target + offset, LITTLE_ENDIAN);
+                leaves.and(kept).blend(leaves, isOutside).intoMemorySegment(ALL, target + offset, LITTLE_ENDIAN);
             }
         }
     }

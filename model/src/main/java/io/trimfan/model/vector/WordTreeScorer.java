@@ -61,8 +61,8 @@ final class WordTreeScorer extends WordScorer {
         inputs = new TileInputs(trees.source.inputs, WordLayout.ROW_COUNT);
         evaluator = new SplitEvaluator(trees.source, inputs, new RowSets(0));
         binWriter = trees.binnedInputs.new Writer();
-        needsTiles = trees.binnedInputs.getCount() > 0 || !WordLayout.supportsSignature(ensemble.getSignature());
-        columnOffsets = new int[trees.source.inputs.length + trees.binnedInputs.getCount()];
+        needsTiles = trees.binnedInputs.getColumnCount() > 0 || !WordLayout.supportsSignature(ensemble.getSignature());
+        columnOffsets = new int[trees.source.inputs.length + trees.binnedInputs.getColumnCount()];
         nullColumns = new NullColumns(trees.nullableInputs.length);
         reachableLeaves = new int[trees.allLeaves.length];
         splits = new int[trees.splitFields.length];
@@ -77,7 +77,7 @@ final class WordTreeScorer extends WordScorer {
             return;
         }
         if (widenedBatch == null) {
-            widenedBatch = new WidenedBatch(batch, (long) trees.binnedInputs.getCount() * WordLayout.COLUMN_SIZE);
+            widenedBatch = new WidenedBatch(batch, (long) trees.binnedInputs.getColumnCount() * WordLayout.COLUMN_SIZE);
         }
         widenedBatch.setSource(batch);
         scoreBatch(widenedBatch, scores);
@@ -92,7 +92,7 @@ final class WordTreeScorer extends WordScorer {
             columnOffsets[inputIndex] =
                     (int) WordLayout.getColumnOffset(location) - WordLayout.getShift(location) / Byte.SIZE;
         }
-        for (int index = 0; index < trees.binnedInputs.getCount(); index++) {
+        for (int index = 0; index < trees.binnedInputs.getColumnCount(); index++) {
             columnOffsets[inputCount + index] =
                     Math.toIntExact(layout.getBlockSize() + (long) index * WordLayout.COLUMN_SIZE);
         }
@@ -115,7 +115,7 @@ final class WordTreeScorer extends WordScorer {
 
     @Override
     void scoreBlock(long block, ColumnTile tile, float[] scores, int firstRow) {
-        if (trees.binnedInputs.getCount() > 0) {
+        if (trees.binnedInputs.getColumnCount() > 0) {
             inputs.setColumns(tile);
             binWriter.writeColumns(inputs, block + columnOffsets[trees.source.inputs.length]);
         }
@@ -129,6 +129,9 @@ final class WordTreeScorer extends WordScorer {
         for (int from = 0; from < subtreeEnd; from += GROUP_SUBTREE_COUNT * SUBTREE_LENGTH) {
             int to = Math.min(from + GROUP_SUBTREE_COUNT * SUBTREE_LENGTH, subtreeEnd);
             WordKernels.applySplits(block, splits, subtrees, from, to, masks.address());
+            if (trees.setSplitFields.length > 0) {
+                applySetSplits(block + columnOffsets[trees.source.inputs.length], from, to);
+            }
             if (isFloat32) {
                 WordKernels.addLeaves(masks.address(), subtrees, from, to, values, float32Sums.address());
             } else {
@@ -151,6 +154,16 @@ final class WordTreeScorer extends WordScorer {
 
     private int locateInput(WordLayout layout, int inputIndex) {
         return layout.locateElement(trees.source.featureIndexes[inputIndex], trees.source.elementIndexes[inputIndex]);
+    }
+
+    private void applySetSplits(long binnedColumns, int from, int to) {
+        long column = masks.address();
+        for (int listed = from; listed < to; listed += SUBTREE_LENGTH, column += WordLayout.COLUMN_SIZE) {
+            int[] starts = trees.setSplitStarts;
+            int subtree = subtrees[listed];
+            WordKernels.applySetSplits(
+                    binnedColumns, trees.setSplitFields, starts[subtree], starts[subtree + 1], column);
+        }
     }
 
     private void applyPredicates(ColumnTile tile) {

@@ -1,5 +1,6 @@
 package io.trimfan.model.vector;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -371,6 +372,24 @@ class CompiledModelTest implements FeatureProviders {
         assertEqualsReference(ensemble, CompiledModel.compile(ensemble), List.of(Input.of(HALF_SIGNATURE, rows)));
     }
 
+    @Property(tries = 10, seed = "10", shrinking = ShrinkingMode.OFF)
+    void masksOfManyCategoriesEqualReference(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int categoryCount = random.nextInt(2, 2048);
+        List<TreeNode> trees = Stream.generate(() -> createCategoryTree(random.nextInt(7), categoryCount, random))
+                .limit(10)
+                .toList();
+        TreeEnsemble ensemble = createEnsemble(trees);
+        List<Map<String, FeatureValue>> rows = IntStream.rangeClosed(-1, categoryCount)
+                .mapToObj(row -> Map.of(HALF.name(), FeatureValue.ofLongs(HALF, row)))
+                .toList();
+        CompiledModel compiled = CompiledModel.compile(ensemble, TreeAlgorithm.MASK);
+        Input input = Input.of(HALF_SIGNATURE, rows);
+
+        assertEqualsReference(ensemble, compiled, List.of(input));
+        assertThat(measureAllocation(compiled, input.batch())).isZero();
+    }
+
     @Example
     void scoresHeapSegment() {
         List<Map<String, FeatureValue>> rows = new RandomValues(1, 0).generateRows(HALF_SIGNATURE, 128);
@@ -420,6 +439,19 @@ class CompiledModelTest implements FeatureProviders {
                 ? new TreeNode.Leaf(from)
                 : new TreeNode.NumericSplit(
                         0, middle - 1, false, createSearchTree(from, middle), createSearchTree(middle, to));
+    }
+
+    private static TreeNode createCategoryTree(int depth, int categoryCount, SplittableRandom random) {
+        if (depth == 0) {
+            return new TreeNode.Leaf(random.nextInt(1000));
+        }
+        return new TreeNode.CategoricalSplit(
+                0,
+                random.ints(1L << random.nextInt(11), 0, categoryCount).boxed().collect(toImmutableSet()),
+                0,
+                random.nextBoolean(),
+                createCategoryTree(depth - 1, categoryCount, random),
+                createCategoryTree(depth - 1, categoryCount, random));
     }
 
     private static void assertRandomModelsEqualReference(Signature signature, List<Input> inputs, long seed) {

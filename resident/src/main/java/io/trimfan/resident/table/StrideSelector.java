@@ -11,7 +11,7 @@ final class StrideSelector {
     private static final int CANDIDATE_COUNT = 64;
 
     /** The bytes per slot that cost a frame as much as one row that overflows: a dependent cache miss and a TLB miss. */
-    private static final int OVERFLOW_PENALTY = 512;
+    private static final int OVERFLOW_PENALTY = 1024;
 
     private final RowLayout layout;
     private final int[] strides = new int[CANDIDATE_COUNT];
