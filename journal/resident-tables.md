@@ -95,4 +95,6 @@ It stopped allocating in 24 of 24 JVMs, half of which had first polluted the JDK
 - **Waiting for rows is a third of a frame.** Java has no prefetch instruction, so no computation overlaps it. The first line of a row takes 13 to 20 ns, and each further one 4,
   although the table is on huge pages. That suggests that the virtual machine's host has small ones. A second table pays for another first line per row.
 - **Plain frames keep their own kernels.** Their columns are already narrow and compact. Widening them would add a fill and a scatter to frames that take 37 µs in all. That was not built.
-- **Tiles** still serve float64 ensembles such as LightGBM's, categorical splits on candidates, neural networks, and 64-bit or nullable `int32` features. Their scatter takes twice as long.
+- **Tiles** still serve categorical splits on candidates, neural networks, and 64-bit or nullable `int32` features. Their scatter takes twice as long.
+
+[leaf-process.md](leaf-process.md) continues with real leaves, and [leaf-masks.md](leaf-masks.md) with larger ensembles.

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Estimates the time that each {@link TreeAlgorithm} takes for one ensemble and batch size. The constants are fitted to
- * the measurements in journal/tree-scoring.md. A wrong estimate costs time, and never changes a score.
+ * the measurements in journal/tree-scoring.md and
+ * journal/leaf-masks.md. A wrong estimate costs time, and never changes a score.
  */
 final class TreeCosts {
     private static final int MAX_SAMPLED_TREE_COUNT = 32;
