@@ -23,6 +23,7 @@ class JvmOptionsTest {
     private static final List<String> PACKAGES = List.of(
             "io.trimfan",
             "io.netty.buffer",
+            "io.netty.channel",
             "java.lang",
             "java.net",
             "java.util.jar",
