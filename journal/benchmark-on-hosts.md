@@ -54,6 +54,10 @@ The workload still failed. Most of what remains are refusals that a starved root
 On separate machines, a driver's link is the limit before its CPU. In the first run with these commands, one driver's machine lost time to its host, saturated its tunnel at about 1,500 responses
 of 155 kB per second, and made 17% of the run late. The report blamed `root_to_client` without naming that driver, and now does.
 
+With ten drivers at 750 requests/s or less, those that lost 20 to 57% of their time still caused more late responses than the cluster. Which drivers those were changed between runs and within them,
+and an idle machine shows little stolen time, so choosing drivers before a run would not do. Choosing by latency would let the cluster steer its own load. Each driver now reports its stolen time every second, and the first
+fixes all shares one second ahead, with a constant sum. With a simulated 40% on one of four drivers, it sent 12 of 2,967 requests instead of a quarter, at the planned total of 200 per second. It has not yet run on real hosts.
+
 ## Busy hosts on one machine
 
 The `steal` event pauses and resumes a process with signals. A cgroup's CPU quota would need privileges, and throttles only a process that is busy, whereas a hypervisor also delays an idle one's

@@ -39,7 +39,10 @@ public record Tally(
         Map<String, Map<String, VersionCounts>> countsByModelAndVersion,
         Map<Period, Double> rowAges,
         StageHistogram stages,
-        Map<String, Long> incompleteByDriver) {
+        List<DriverCounts> drivers) {
+    /** The requests of one driver after the warm-up. */
+    public record DriverCounts(String name, long requestCount, long incompleteCount) {}
+
     /** Selects the limit on a row's age. */
     public enum Period {
         STEADY,
@@ -64,13 +67,13 @@ public record Tally(
                 new HashMap<>(),
                 new EnumMap<>(Period.class),
                 StageHistogram.createEmpty(),
-                new TreeMap<>());
+                new ArrayList<>());
     }
 
     public void addAll(Tally other) {
         outcomes.addAll(other.outcomes);
         stages.addAll(other.stages);
-        addCounts(incompleteByDriver, other.incompleteByDriver);
+        drivers.addAll(other.drivers);
         addCounts(violations, other.violations);
         other.examples.forEach(examples::putIfAbsent);
         addCounts(failureStatuses, other.failureStatuses);
@@ -90,7 +93,10 @@ public record Tally(
     /** Attributes all requests to one driver. Call it once, before this is added to another driver's tally. */
     public void setDriver(String name) {
         stages.setDriver(name);
-        incompleteByDriver.put(name, causes.values().stream().reduce(0L, Long::sum));
+        drivers.add(new DriverCounts(
+                name,
+                outcomes.stream().filter(outcome -> outcome.scheduledAt() >= 0).count(),
+                causes.values().stream().reduce(0L, Long::sum)));
     }
 
     /** Returns the version's counts, which this call adds if there are none. */

@@ -3,7 +3,7 @@ package io.trimfan.bench.driver;
 import io.trimfan.bench.workload.Workload;
 
 /**
- * One driver's share of a trial: {@code 1 / driverCount} of the workload's rate, with requests of its own.
+ * One driver's share of a trial: {@code 1 / driverCount} of the workload's rate times its {@link RateShare}, with requests of its own.
  *
  * @param trialIndex distinguishes the request sequences of successive trials on one cluster
  * @param maxIncompleteCount the driver ends the trial early once more requests than this are known to be incomplete

@@ -17,6 +17,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
  * Runs a {@link LoadDriver} in a JVM of its own, so that the garbage and the JIT work of loading, updating and checking
@@ -31,10 +32,15 @@ public final class DriverProcess implements AutoCloseable {
     /** {@code seconds} of traffic followed the warm-up. */
     public record TrafficSummary(double seconds, ClientCounts counts) {}
 
+    private static final RateShare END_OF_SHARES = new RateShare(Double.POSITIVE_INFINITY, 0);
+
     private record Job(DrivePlan plan, ClusterFile cluster, String logFile) {}
 
     private final ChildProcess process = new ChildProcess(
             DriverProcess.class, "-Xms768m", "-Xmn256m", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
+
+    // Guarded by this.
+    private boolean isSending;
 
     /** Starts the process with {@code threadCount} event loops, and returns once it has warmed up. */
     public DriverProcess(Workload workload, int threadCount) {
@@ -59,6 +65,7 @@ public final class DriverProcess implements AutoCloseable {
         while (true) {
             Job job = ChildProcess.readCommand(Job.class);
             TrafficSummary summary;
+            Thread shareReader;
             try (LoadDriver driver = new LoadDriver(
                     job.plan(),
                     job.cluster().roots(),
@@ -69,12 +76,21 @@ public final class DriverProcess implements AutoCloseable {
                 // Promotes the long-lived objects now, so that no young collection under load copies them.
                 System.gc();
                 ChildProcess.sendReply("connected");
-                double seconds = driver.sendTraffic(ChildProcess.readCommand(Double.class));
+                double origin = ChildProcess.readCommand(Double.class);
+                shareReader = Thread.ofPlatform().name("shares").daemon().start(() -> readShares(driver));
+                double seconds = driver.sendTraffic(origin);
                 driver.waitForResponses();
                 summary = new TrafficSummary(seconds, driver.getClientCounts());
             }
             ChildProcess.sendReply(summary);
+            shareReader.join();
         }
+    }
+
+    private static void readShares(LoadDriver driver) {
+        Stream.generate(() -> ChildProcess.readCommand(RateShare.class))
+                .takeWhile(share -> !share.equals(END_OF_SHARES))
+                .forEach(driver::addShare);
     }
 
     /**
@@ -110,8 +126,23 @@ public final class DriverProcess implements AutoCloseable {
 
     /** Runs the prepared trial with its warm-up ending at {@code origin}, and returns once its log is complete. */
     public TrafficSummary sendTraffic(double origin) {
-        process.sendCommand(origin);
-        return process.readReply(TrafficSummary.class);
+        synchronized (this) {
+            process.sendCommand(origin);
+            isSending = true;
+        }
+        TrafficSummary summary = process.readReply(TrafficSummary.class);
+        synchronized (this) {
+            isSending = false;
+            process.sendCommand(END_OF_SHARES);
+        }
+        return summary;
+    }
+
+    /** Thread-safe. Has no effect outside {@link #sendTraffic}. */
+    public synchronized void addShare(RateShare share) {
+        if (isSending) {
+            process.sendCommand(share);
+        }
     }
 
     private void runCommand(Object command) {

@@ -50,12 +50,16 @@ final class LoadDriver implements AutoCloseable {
     // A late response is incomplete, but its scores are still checked if it arrives within this time.
     private static final Duration LATE_RESPONSE_TIMEOUT = Duration.ofSeconds(1);
 
+    // Shares arrive earlier than this, so an arrival that is dropped needs no wake-up.
+    private static final double SHARE_LOOKAHEAD_SECONDS = 0.25;
+
     private record Sender(SendQueue queue, RequestEncoder encoder) {}
 
     private final DrivePlan plan;
     private final RequestGenerator generator;
     private final Map<Executor, Sender> senderByEventLoop = new HashMap<>();
     private final RandomGenerator random;
+    private final ArrivalFilter arrivalFilter;
     private final Duration deadline;
     private final Duration timeout;
     private final List<String> roots;
@@ -77,6 +81,7 @@ final class LoadDriver implements AutoCloseable {
         eventLoops.forEach(eventLoop ->
                 senderByEventLoop.put(eventLoop, new Sender(new SendQueue(eventLoop), new RequestEncoder(dataset))));
         random = Seeds.createRandom(workload.seed(), "driver " + plan.driverIndex(), plan.trialIndex());
+        arrivalFilter = new ArrivalFilter(plan.driverCount());
         deadline = Duration.ofMillis(workload.traffic().deadlineMillis());
         timeout = deadline.plus(LATE_RESPONSE_TIMEOUT);
         client = createClient(roots, credentials, eventLoops);
@@ -114,6 +119,11 @@ final class LoadDriver implements AutoCloseable {
         }
     }
 
+    /** Thread-safe. */
+    void addShare(RateShare share) {
+        arrivalFilter.addShare(share);
+    }
+
     ClientCounts getClientCounts() {
         return client.getCounts();
     }
@@ -140,14 +150,17 @@ final class LoadDriver implements AutoCloseable {
     /** Returns when the phase ended. */
     @CanIgnoreReturnValue
     private double sendPhase(double origin, double start, double end, Traffic.Phase phase) {
-        double meanGap = plan.driverCount() / phase.requestsPerSecond();
+        double meanGap = plan.driverCount() / (phase.requestsPerSecond() * arrivalFilter.getMaxWeight());
         double scheduledAt = start + meanGap * random.nextExponential();
         while (scheduledAt < end) {
             if (scheduledAt >= MIN_TRIAL_SECONDS && incompleteCount.get() > plan.maxIncompleteCount()) {
                 return scheduledAt;
             }
-            BenchClock.sleepUntil(origin + scheduledAt);
-            sendRequest(origin, scheduledAt);
+            BenchClock.sleepUntil(origin + scheduledAt - SHARE_LOOKAHEAD_SECONDS);
+            if (arrivalFilter.keepsArrival(scheduledAt, random)) {
+                BenchClock.sleepUntil(origin + scheduledAt);
+                sendRequest(origin, scheduledAt);
+            }
             scheduledAt += meanGap * random.nextExponential();
         }
         return end;

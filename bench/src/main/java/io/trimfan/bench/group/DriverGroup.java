@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /**
- * The first driver's endpoint. Every other driver gets its plan, the start time and afterwards the trial's history
+ * The first driver's endpoint. Every other driver gets its plan, the start time, its share of the rate and afterwards the trial's history
  * from it, and then delivers its result.
  */
 public final class DriverGroup implements AutoCloseable {
@@ -28,20 +28,24 @@ public final class DriverGroup implements AutoCloseable {
     static final String CLOCK_PATH = "/clock";
     static final String START_PATH = "/start";
     static final String TRIAL_PATH = "/trial";
+    static final String WEIGHT_PATH = "/weight";
     static final String RESULT_PATH = "/result";
 
     private final int followerCount;
+    private final ShareBalancer balancer;
     private final GroupServer server;
     private final AtomicInteger joinedCount = new AtomicInteger();
     private final Semaphore arrivals = new Semaphore(0);
     private final CompletableFuture<Double> origin = new CompletableFuture<>();
     private final CompletableFuture<byte[]> trialJson = new CompletableFuture<>();
     private final Queue<byte[]> results = new ConcurrentLinkedQueue<>();
+    private volatile boolean hasEqualShares;
 
     /** {@code planner} gets the indexes from 0 to {@code followerCount - 1}, in the order of joining. */
     public DriverGroup(int followerCount, IntFunction<Object> planner, HostAndPort address, Credentials credentials)
             throws IOException {
         this.followerCount = followerCount;
+        balancer = new ShareBalancer(followerCount + 1);
         server = new GroupServer(address, credentials);
         server.addHandler(PLAN_PATH, _ -> {
             int index = joinedCount.getAndIncrement();
@@ -55,6 +59,10 @@ public final class DriverGroup implements AutoCloseable {
             arrivals.release();
             return Json.toBytes(origin.join());
         });
+        server.addHandler(
+                WEIGHT_PATH,
+                request -> Json.toBytes(
+                        assignWeight(Json.parse(request, ShareBalancer.Request.class, "a driver's request"))));
         server.addHandler(TRIAL_PATH, _ -> {
             arrivals.release();
             return trialJson.join();
@@ -85,6 +93,15 @@ public final class DriverGroup implements AutoCloseable {
 
     public void publishOrigin(double seconds) {
         origin.complete(seconds);
+    }
+
+    /** Turns the {@link ShareBalancer} off. */
+    public void keepSharesEqual() {
+        hasEqualShares = true;
+    }
+
+    public double assignWeight(ShareBalancer.Request request) {
+        return hasEqualShares ? 1 : balancer.assignWeight(request);
     }
 
     public void publishTrial(Trial trial) {

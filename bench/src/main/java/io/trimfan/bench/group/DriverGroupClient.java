@@ -37,6 +37,11 @@ public final class DriverGroupClient implements AutoCloseable {
                 .orElseThrow();
     }
 
+    public double fetchWeight(ShareBalancer.Request request) {
+        return Json.parse(
+                client.sendRequest(DriverGroup.WEIGHT_PATH, Json.toBytes(request)), Double.class, "the weight");
+    }
+
     public Trial awaitTrial() {
         return client.fetchJson(DriverGroup.TRIAL_PATH, Trial.class);
     }

@@ -41,7 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class HostMonitor implements AutoCloseable {
     static final String PATH = "/host";
 
-    private static final double TICKS_PER_SECOND = 100;
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
@@ -77,20 +76,15 @@ public final class HostMonitor implements AutoCloseable {
         try {
             List<HostSample.NodeSample> nodes =
                     listNodes().stream().map(this::sampleNode).toList();
-            List<String> lines = Files.readAllLines(Path.of("/proc/stat"));
-            // user, nice, system, idle, iowait, irq, softirq, steal
-            double[] seconds = FIELDS.splitToStream(lines.getFirst())
-                    .skip(1)
-                    .mapToDouble(ticks -> Long.parseLong(ticks) / TICKS_PER_SECOND)
-                    .toArray();
+            CpuTimes times = CpuTimes.readTimes();
             Path loadFile = directory.resolve("load-seconds");
             return new HostSample(
                     Double.parseDouble(readFields(Path.of("/proc/uptime")).getFirst()),
-                    (int) lines.stream().filter(line -> line.startsWith("cpu")).count() - 1,
-                    seconds[0] + seconds[1] + seconds[2] + seconds[5] + seconds[6],
-                    seconds[4],
-                    seconds[7],
-                    seconds[3],
+                    times.coreCount(),
+                    times.busy(),
+                    times.disk(),
+                    times.stolen(),
+                    times.idle(),
                     readAvailableMegabytes(),
                     Files.exists(loadFile)
                             ? Doubles.tryParse(Files.readString(loadFile).strip())
@@ -131,8 +125,8 @@ public final class HostMonitor implements AutoCloseable {
                 node.pid(),
                 state,
                 readySecondsByNode.get(node),
-                userTicks / TICKS_PER_SECOND,
-                kernelTicks / TICKS_PER_SECOND);
+                userTicks / CpuTimes.TICKS_PER_SECOND,
+                kernelTicks / CpuTimes.TICKS_PER_SECOND);
     }
 
     @CanIgnoreReturnValue

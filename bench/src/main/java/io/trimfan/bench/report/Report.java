@@ -1,6 +1,7 @@
 package io.trimfan.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.history.StealPeriod;
 import io.trimfan.bench.monitor.Measurements.ResourceSample;
 import java.time.Instant;
@@ -55,7 +56,8 @@ public record Report(
         TimeProfile timeProfile,
         Map<String, Long> incompleteCauses,
         Map<String, Long> slowLeaves,
-        Map<String, Long> incompleteByDriver,
+        List<Tally.DriverCounts> drivers,
+        @Nullable HealthyDrivers healthyDrivers,
         Map<String, Long> failureStatuses,
         Map<String, Long> missingReasons,
         Map<String, Long> unscoredReasons,
@@ -77,6 +79,9 @@ public record Report(
             int rootCount,
             int partitionCount,
             int leafCount) {}
+
+    /** The drivers whose machines lost under 10% of their time to their hosts. No check uses these figures. */
+    public record HealthyDrivers(int driverCount, long requestCount, double completeFraction) {}
 
     /** The 10 s of traffic with the lowest {@code floorCompleteFraction}. */
     public record Window(int startSecond, double completeFraction) {}

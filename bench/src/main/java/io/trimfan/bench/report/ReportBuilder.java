@@ -1,5 +1,7 @@
 package io.trimfan.bench.report;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -24,6 +26,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -35,6 +38,7 @@ public final class ReportBuilder {
 
     private static final double MAX_LEAF_BYTE_RATIO = 1.1;
     private static final double RECOVERY_SECONDS = 2;
+    private static final double MAX_HEALTHY_STOLEN_FRACTION = 0.1;
     private static final int WINDOW_SECONDS = 10;
 
     private final Observation observation;
@@ -136,7 +140,8 @@ public final class ReportBuilder {
                         Lists.transform(List.of(Cause.values()), Cause::toString),
                         cause -> tally.causes().getOrDefault(cause, 0L)),
                 tally.slowLeaves(),
-                tally.incompleteByDriver(),
+                tally.drivers(),
+                summarizeHealthyDrivers(),
                 tally.failureStatuses(),
                 tally.missingReasons(),
                 tally.unscoredReasons(),
@@ -149,6 +154,24 @@ public final class ReportBuilder {
                 observation.steals(),
                 timeline,
                 measurements.resources());
+    }
+
+    /** Returns null if no driver with requests is known to be healthy. */
+    private Report.@Nullable HealthyDrivers summarizeHealthyDrivers() {
+        Set<String> healthyHosts = MachineTime.summarizeMachines(observation.hosts(), 0).stream()
+                .filter(machine -> machine.stolen() < MAX_HEALTHY_STOLEN_FRACTION)
+                .map(MachineTime::name)
+                .collect(toSet());
+        List<Tally.DriverCounts> drivers = tally.drivers().stream()
+                .filter(driver -> healthyHosts.contains(driver.name()))
+                .toList();
+        long requestCount =
+                drivers.stream().mapToLong(Tally.DriverCounts::requestCount).sum();
+        long incompleteCount =
+                drivers.stream().mapToLong(Tally.DriverCounts::incompleteCount).sum();
+        return requestCount == 0
+                ? null
+                : new Report.HealthyDrivers(drivers.size(), requestCount, 1 - (double) incompleteCount / requestCount);
     }
 
     private Report.Window findWorstWindow(List<Outcome> counted) {

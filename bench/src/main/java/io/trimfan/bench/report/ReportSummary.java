@@ -1,9 +1,11 @@
 package io.trimfan.bench.report;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.FormatMethod;
+import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.host.Host;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -59,6 +61,17 @@ public final class ReportSummary {
                         report.lateResponseCount(),
                         report.refusedCount(),
                         report.failedCount()));
+        Report.HealthyDrivers healthy = report.healthyDrivers();
+        if (healthy != null && healthy.driverCount() < report.drivers().size()) {
+            lines.put(
+                    "healthy only",
+                    formatText(
+                            "%,d: %.3f%% complete, from the %d of %d drivers with under 10%% stolen",
+                            healthy.requestCount(),
+                            healthy.completeFraction() * 100,
+                            healthy.driverCount(),
+                            report.drivers().size()));
+        }
         Report.Window window = report.worstWindow();
         lines.put(
                 "worst 10 s",
@@ -226,8 +239,11 @@ public final class ReportSummary {
         if (!report.slowLeaves().isEmpty()) {
             rows.put("slow leaves", formatLargest(report.slowLeaves()));
         }
-        if (!rows.isEmpty() && report.incompleteByDriver().size() > 1) {
-            rows.put("by driver", formatLargest(report.incompleteByDriver()));
+        if (!rows.isEmpty() && report.drivers().size() > 1) {
+            rows.put(
+                    "by driver",
+                    formatLargest(report.drivers().stream()
+                            .collect(toMap(Tally.DriverCounts::name, Tally.DriverCounts::incompleteCount, Long::sum))));
         }
         return rows;
     }

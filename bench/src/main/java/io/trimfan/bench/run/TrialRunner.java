@@ -9,14 +9,19 @@ import io.trimfan.bench.check.Checker;
 import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.driver.DrivePlan;
 import io.trimfan.bench.driver.DriverProcess;
+import io.trimfan.bench.driver.RateShare;
 import io.trimfan.bench.group.DriverGroup;
 import io.trimfan.bench.group.DriverGroupClient;
+import io.trimfan.bench.group.ShareBalancer;
+import io.trimfan.bench.history.BenchClock;
 import io.trimfan.bench.history.Trial;
+import io.trimfan.bench.host.CpuTimes;
 import io.trimfan.bench.report.Observation;
 import io.trimfan.bench.report.Report;
 import io.trimfan.bench.workload.Traffic;
 import io.trimfan.bench.workload.Workload;
 import io.trimfan.client.ClientCounts;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.launcher.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,10 +29,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs and checks trials with this machine's driver. */
 public final class TrialRunner implements AutoCloseable {
+    private static final int SHARE_LEAD_SECONDS = 1;
+
     private final DriverProcess driver;
     private final TemporaryDirectory directory = new TemporaryDirectory();
     private final Path logFile = directory.getPath().resolve("exchanges.log");
@@ -71,6 +79,7 @@ public final class TrialRunner implements AutoCloseable {
         Observation observation = coordinator.runTrial(plan, driver.getPid(), origin -> {
             if (group != null) {
                 group.publishOrigin(origin);
+                startBalancing(plan, origin, group::assignWeight);
             }
             double seconds = sendTraffic(plan, origin);
             if (group != null) {
@@ -87,9 +96,34 @@ public final class TrialRunner implements AutoCloseable {
     /** Runs the trial of the driver at the other end of {@code leader}. */
     public DriverResult followTrial(DrivePlan plan, ClusterFile cluster, DriverGroupClient leader) {
         driver.prepareTrial(plan, cluster, logFile);
-        sendTraffic(plan, leader.awaitOrigin());
+        double origin = leader.awaitOrigin();
+        startBalancing(plan, origin, leader::fetchWeight);
+        sendTraffic(plan, origin);
         Trial trial = leader.awaitTrial();
         return DriverResult.of(plan, trial, checkLog(plan, trial), null);
+    }
+
+    /** Reports this machine's stolen time in each second of the traffic, and gives the driver its next share. */
+    private void startBalancing(DrivePlan plan, double origin, ToDoubleFunction<ShareBalancer.Request> balancer) {
+        Traffic traffic = plan.workload().traffic();
+        Thread.ofPlatform().name("balancing").daemon().start(() -> {
+            CpuTimes previous = CpuTimes.readTimes();
+            for (int second = SHARE_LEAD_SECONDS + 1 - (int) traffic.warmupSeconds();
+                    second < traffic.getDurationSeconds();
+                    second++) {
+                BenchClock.sleepUntil(origin + second - SHARE_LEAD_SECONDS);
+                CpuTimes times = CpuTimes.readTimes();
+                var request =
+                        new ShareBalancer.Request(plan.driverIndex(), second, times.computeStolenFraction(previous));
+                previous = times;
+                try {
+                    driver.addShare(new RateShare(second, balancer.applyAsDouble(request)));
+                } catch (TrimfanException e) {
+                    progressListener.accept(
+                            "Keeping this driver's share in second %d: %s".formatted(second, e.getMessage()));
+                }
+            }
+        });
     }
 
     @CanIgnoreReturnValue

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.trimfan.bench.TestWorkloads;
+import io.trimfan.bench.check.Outcome;
 import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.driver.Cause;
 import io.trimfan.bench.driver.StageTimes;
@@ -25,6 +26,9 @@ class TimeProfileTest {
             Tally own = Tally.createEmpty();
             own.stages().addRequest(millis, new StageTimes(Map.of(Cause.ROOT_TO_CLIENT, millis), "p0-0", "root0:8080"));
             own.causes().put("root_to_client", isSlow ? 1L : 0L);
+            own.outcomes().add(new Outcome(0, 0, millis, isSlow ? Outcome.Kind.LATE : Outcome.Kind.COMPLETE, 0, 0));
+            trial.hosts.add(
+                    new HostUsage(driver, "driver", 1, 10, 1, 1, 0, isSlow ? 2 : 0, 6, 0, 1, Map.of(), Map.of(), null));
             own.setDriver(driver);
             trial.tally.addAll(own);
         }
@@ -32,6 +36,7 @@ class TimeProfileTest {
         assertThat(ReportSummary.formatReport(trial.buildReport()))
                 .containsPattern("driver driver1 +100% +50%")
                 .containsPattern("by driver +driver1 1\\R")
+                .containsPattern("healthy only +1: 100.000% complete, from the 1 of 2 drivers")
                 .doesNotContain("driver0");
     }
 

@@ -98,6 +98,11 @@ final class DriveCommand implements Callable<Integer> {
             description = "This driver's name in the report. Default: its index.")
     private @Nullable String name;
 
+    // Makes the requests depend on the seed alone. It is off because a starved driver makes its own requests late
+    // (journal/benchmark-on-hosts.md).
+    @Option(names = "--equal-shares", description = "Do not move load away from drivers whose machines lose CPU time.")
+    private boolean hasEqualShares;
+
     @Mixin
     private UntrimmedOption untrimmed;
 
@@ -182,6 +187,9 @@ final class DriveCommand implements Callable<Integer> {
                                     cluster.loadCredentials());
                     TrialRunner runner =
                             new TrialRunner(workload, name, threadCount, checkSharing, reports::printProgress)) {
+                if (group != null && hasEqualShares) {
+                    group.keepSharesEqual();
+                }
                 Stopwatch stopwatch = Stopwatch.createStarted();
                 List<DriverResult> results = new ArrayList<>(List.of(runner.leadTrial(plan, coordinator, group)));
                 if (group != null) {
