@@ -21,3 +21,7 @@ version's first result are underestimated.
 for `/v1/capabilities`, which an earlier one lacks. A leaf also withdraws such a version from a connection of protocol version 7 or less.
 With real processes of commit 6331c605: with its root, `model deploy` refused and named the root. With its leaf, the command named the leaf
 and its import error, and the partition was `UNAVAILABLE`. With its root started after the deployment, the partition was `UNAVAILABLE`.
+
+**Cost for one output.** A reply costs one more small array and a few branches. `workloads/small.json` with one replica, 10,000 candidates and
+80 requests per second ran alternately on two shared cores, before and after the change to frames and results. The root took 4.35, 5.58 and
+4.52 ms of CPU per request before, and 4.61, 5.02 and 4.56 after. That noise would hide a difference of 10%.
