@@ -29,10 +29,8 @@ roots avoided it, and so it got no frames that would repay the debt. Hence the m
 
 ## What remains
 
-- A resumption is still on credit. Heavy traffic that stops just after it leaves that leaf above the bound, once.
-- If a request's first fetch waits for a stalled shard, and every replica of a partition then turns out to lag, no time is left for a restart, and that partition is missing.
-- A rollout within a second of its group's backfill makes every frame plain until the roots' indexes have the group. Behind a link with 40% of headroom, that lost nearly
-  every request of the next 3 s, which was as long as the test ran.
+[Positions of lagging leaves](lagging-leaves.md) have since removed three more: a resumption on credit, a missing partition with a stalled shard, and a rollout just after its backfill.
+
 - A leaf that can hold the rows of no later version keeps an earlier stable one, also through a rollback between the later ones.
 - K173 stays, for resident rows too: the index has one expiry time per row.
 
