@@ -52,6 +52,15 @@ By estimate, a leaf of the main job that has been idle for a minute catches up w
 - **A takeover could withdraw the hottest rows.** It scans every ordinal inside a tick, and the next tick closed the first batch whether or not its fetch had had time. Roots would then inline every row that changed during the failover. This was
   found by reading, as a candidate for the 1,526 incomplete responses after [a kill with 10 million posts](quarter-on-resident-rows.md). With 600,000 posts no kill raised the bytes per request.
 
+## What remains: the reload takes the cores that plain frames need
+
+With 1.2 million posts, 8 leaves and 280 requests/s on 5 cores, 3.1 GB of tables loaded again within 12 s of the first publisher's return. That saturated the cores, and only 97.8% of the requests outside the
+outage were complete. So `publisher-faults.json` will probably still fail on one machine, in those seconds.
+
+**Niceness 10 for the publishers and the leaves' stream threads** made that run 100% complete, and was rejected all the same. In a run with 15,000 updates/s whose cores a build saturated,
+the stream starved: rows were 15 s old, and the leaves' lag made the frames 0.85 times the required bytes. That run had no control. A thread cannot regain its priority without `CAP_SYS_NICE`, so only threads that do nothing but loads may
+have it. Recovering the ordinals from a root's index would avoid the reload altogether. Neither was built.
+
 ## Measurements
 
 Reduced workloads on 5 cores of a busy machine, one run each. No run had a wrong score or a stale row.
