@@ -32,6 +32,16 @@
 
 The index still wins for larger trees, because it tests 512 rows per instruction, and it stays their default. `TRAVERSAL` wins for one row.
 
+On the script's own models, `ScoringBenchmark` gave these means in ms for 900 rows, on a busier machine. Ranges cover the three iterations of one run.
+
+| Model | AVX2: `INDEX` | `MASK` | AVX-512: `INDEX` | `MASK` |
+| --- | ---: | ---: | ---: | ---: |
+| LightGBM, 31 leaves | 3.6–3.9 | 2.4–2.7 | 4.4–4.8 | 1.3–1.6 |
+| ... categorical | 13.6–19.8 | 7.7–8.1 | 12.4–12.6 | 3.7–4.0 |
+| XGBoost, depth 6 | 4.6–5.0 | 4.9–7.7 | 4.0–4.5 | 2.5–3.3 |
+
+So the estimate of a split's cost was raised by a fifth, and depth 6 keeps the index with AVX2.
+
 ## Wrong guesses
 
 - I expected ranges to do as well as the index's moves for categorical splits. A category's neighbors are arbitrary, so a split has about as many ranges as categories, and a range costs 3 ns per 64 rows where a

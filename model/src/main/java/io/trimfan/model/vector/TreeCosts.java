@@ -115,7 +115,7 @@ final class TreeCosts {
                 .mapToLong(Feature::getElementCount)
                 .sum();
         double blockNanos =
-                0.38 * vectorCount * reachedMaskRangeCount + subtreeNanos * subtreeCount + 40 * widenedCount;
+                0.45 * vectorCount * reachedMaskRangeCount + subtreeNanos * subtreeCount + 40 * widenedCount;
         return Math.ceilDiv(rowCount, WordLayout.ROW_COUNT) * blockNanos
                 + 2.5 * maskRangeCount
                 + 8 * requestSplitCount
