@@ -72,6 +72,12 @@ A full collection is still needed after many versions, with [notice](collector-p
 In one run, loading rows became 3 to 15 times slower for about 6 s in most leaves at once, with no page fault in the guest. That suggests faults of the virtual machine's host. It did not happen in
 the other runs with the same rollouts.
 
+### Boxed vectors
+
+With four JVMs on three cores, the warm-up of the linear word kernels never ended in 19 of 88 JVMs that had warmed up every other kernel before. With two JVMs it ended in all 49. `NullColumns.fillColumns`
+allocated its vector. C2's log shows why: the result of `broadcast` has its exact class only after late inlining, so the store first sees a virtual call of `vspecies`, and fails with "missing constant". C2 tries
+again when that call is resolved, and in some compilations that fails too. A cast to the constant class binds the call during parsing. The warm-up then ended in 55 of 55 JVMs.
+
 ## What failed, and wrong guesses
 
 - **I took the tree kernel's samples after its inner loop for mispredictions.** One flat loop over all splits in column order, with the masks in memory, has no branch. It took 51 and 56 µs against 50 and 42.

@@ -11,6 +11,10 @@ import jdk.incubator.vector.VectorSpecies;
 public final class NullColumns {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
+    /** Without a cast to this, C2 sometimes learns a vector's class too late for its store, and allocates it. */
+    private static final Class<? extends IntVector> VECTOR_CLASS =
+            IntVector.zero(INTS).getClass();
+
     // By column: its offset in a block in the low half, and its word in the high half.
     private final long[] columns;
     private int count;
@@ -31,7 +35,7 @@ public final class NullColumns {
     /** Makes every row of the columns null. */
     public void fillColumns(long block) {
         for (int index = 0; index != count; index++) {
-            IntVector words = IntVector.broadcast(INTS, (int) (columns[index] >>> Integer.SIZE));
+            IntVector words = VECTOR_CLASS.cast(IntVector.broadcast(INTS, (int) (columns[index] >>> Integer.SIZE)));
             long column = boundAddress(block + (int) columns[index]);
             for (int offset = 0; offset < WordLayout.COLUMN_SIZE; offset += INTS.vectorByteSize()) {
                 words.intoMemorySegment(ALL, column + offset, LITTLE_ENDIAN);
