@@ -132,6 +132,31 @@ final class ResidentSetTest {
     }
 
     @Test
+    void rowsThatATableDropsTooEarlyAreSentAgain() {
+        cluster.startPublishers();
+        CheckedTable table = cluster.addTable(SimulatedStore.CLICKS);
+        cluster.checkConvergence(2_000);
+
+        table.truncateOrdinals(ENTITY_COUNT - 100);
+
+        cluster.checkConvergence(1_000);
+        assertThat(table.rowCount).isEqualTo(ENTITY_COUNT + 100);
+    }
+
+    @Test
+    void proofsHoldWhileRowsAreEvictedDuringSlowFetches() {
+        cluster.startPublishers();
+        cluster.checkConvergence(2_000);
+        cluster.store.maxFetchNanos = MILLISECONDS.toNanos(6_000);
+        cluster.setWriteRate(1_000);
+        var _ = new SimulatedLeaf(cluster, "p0", MEMORY_BYTES, CAPACITY);
+        network.runForMillis(20_000);
+        cluster.store.maxFetchNanos = MILLISECONDS.toNanos(20);
+
+        cluster.checkPartialConvergence(15_000);
+    }
+
+    @Test
     void failoverKeepsTheSetAndTheCounts() {
         SimulatedLeaf leaf = startPartialSet();
         network.runForMillis(20_000);

@@ -5,6 +5,7 @@ import io.trimfan.publisher.table.RowTable;
 import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.subscriber.Subscriber;
+import io.trimfan.stream.wire.BlockHeader;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.FrameSink;
 import io.trimfan.stream.wire.Position;
@@ -152,6 +153,10 @@ final class PassSender implements FrameSink, SubscriptionSender {
                 }
                 position = new Position(position.baseBatch(), table.getBatch(), 0);
                 passProofs = request.content() == Content.ROWS ? NO_PROOFS : provenNanos;
+                if (request.content() == Content.ROWS) {
+                    // A truncated table lists millions of ordinals that have no row to send.
+                    forkedOrdinals.clear(table.getContentOrdinalCount(), BlockHeader.MAX_ORDINAL_COUNT);
+                }
                 isRepairing = !forkedOrdinals.isEmpty();
             }
             sendBlock();
