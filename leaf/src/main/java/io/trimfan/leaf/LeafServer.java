@@ -165,6 +165,10 @@ public final class LeafServer implements AutoCloseable {
     private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
         return CompletableFuture.supplyAsync(
                 () -> {
+                    ModelManager manager = models;
+                    if (manager != null && manager.getState().activeModel() != null) {
+                        BackgroundPriority.applyToCurrentThread();
+                    }
                     memory.checkAllocation(registry.estimateFetchBytes(name.model(), name.version()));
                     String digest =
                             registry.fetchManifest(name.model(), name.version()).computeDigest();

@@ -29,6 +29,7 @@ final class CheckedTable implements RelayListener {
     RowStream.RowSubscription subscription;
     int ordinalCount;
     long rowCount;
+    boolean isLeafServing = true;
     long relayedRowCount;
     long copyCount;
     long batchCount;
@@ -97,6 +98,11 @@ final class CheckedTable implements RelayListener {
                     new Entry(version.id(), revision, version.row().toValues()));
         }
         relayedRowCount += rows.rowCount();
+    }
+
+    @Override
+    public boolean isLeafServing() {
+        return isLeafServing;
     }
 
     @Override

@@ -76,6 +76,27 @@ final class RelayTest {
     }
 
     @Test
+    void idleLeafNeedsFewerRoundTripsAndThenFollowsBatches() {
+        SimulatedCluster large = new SimulatedCluster(5, 50_000, 1);
+        large.maxBlockOrdinalCount = 1000;
+        large.startPublishers();
+        large.addIndex();
+        CheckedTable serving = large.addTable(EMBEDDING);
+        CheckedTable idle = large.addTable(EMBEDDING);
+        idle.isLeafServing = false;
+        large.tables.forEach(table -> table.node.maxLatencyNanos = 200_000_000);
+
+        large.network.runUntil(() -> idle.batchCount > 0, 20_000);
+        assertThat(idle.byteCount).isGreaterThan(3 << 20);
+        assertThat(serving.rowCount).isLessThan(idle.rowCount);
+
+        large.tables.forEach(table -> table.node.maxLatencyNanos = 2_000_000);
+        large.setWriteRate(200);
+        large.network.runForMillis(2_000);
+        large.checkConvergence(5_000);
+    }
+
+    @Test
     void relayWithoutTheTokenNeitherFeedsNorReadsATable() {
         CheckedTable first = addSlowTable();
         cluster.network.runForMillis(300);

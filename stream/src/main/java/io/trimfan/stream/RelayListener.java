@@ -10,6 +10,9 @@ public interface RelayListener extends RowListener {
     /** Whether the table has every row that this listener was given. */
     boolean isIntact();
 
+    /** Whether the leaf has frames to score, to which a load must give way. */
+    boolean isLeafServing();
+
     /** See {@link io.trimfan.resident.table.RowTable#exportRows}. */
     int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink);
 }

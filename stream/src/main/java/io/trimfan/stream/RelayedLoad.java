@@ -2,6 +2,7 @@ package io.trimfan.stream;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.resident.ConvertedRows;
+import io.trimfan.resident.ResidentFormat;
 import io.trimfan.stream.relay.RelayedTable;
 import io.trimfan.stream.relay.TrackedLoad;
 import io.trimfan.stream.subscriber.SubscriberState;
@@ -16,7 +17,7 @@ final class RelayedLoad extends TrackedLoad implements RelayedTable {
     RelayedLoad(RowConsumer consumer, RelayListener table) {
         super(
                 consumer.getFeatures().getId().toString(),
-                consumer.getFeatures().getFeatures().size());
+                2 * Long.BYTES + (int) (ResidentFormat.computeMinRowBitCount(consumer.getFeatures()) / Byte.SIZE));
         this.consumer = consumer;
         this.table = table;
         columns = consumer.getFeatures();

@@ -26,6 +26,9 @@ final class RowConsumer implements StreamConsumer {
     /** A publisher that has sent this many batches since a repair has closed every batch that it had begun during the repair. */
     private static final int CONFIRMATION_BATCH_COUNT = 16;
 
+    /** Keeps 0.7 GB/s flowing over a round trip of 10 ms. On a leaf that serves, so many queued bytes would delay frames. */
+    private static final int IDLE_LOAD_WINDOW_BYTES = 6 << 20;
+
     private final RowListener listener;
     private final SubscriberState state = new SubscriberState();
     private RowCodec.Decoder decoder;
@@ -147,6 +150,14 @@ final class RowConsumer implements StreamConsumer {
             }
             default -> throw new ProtocolException("unexpected stream frame %s for a table", kind);
         }
+    }
+
+    @Override
+    public int getExtraWindowBytes() {
+        boolean isIdleLoad = state.getPosition().baseBatch() == 0
+                && listener instanceof RelayListener table
+                && !table.isLeafServing();
+        return isIdleLoad ? IDLE_LOAD_WINDOW_BYTES : 0;
     }
 
     @Override

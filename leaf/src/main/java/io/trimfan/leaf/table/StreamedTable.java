@@ -28,6 +28,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     }
 
     private final RowTable table;
+    private final TableMemory memory;
     private final Listener listener;
     private final RowStream.RowSubscription subscription;
     private final long startNanos;
@@ -40,6 +41,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
 
     StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener, long startNanos) {
         this.startNanos = startNanos;
+        this.memory = memory;
         this.listener = listener;
         table = new RowTable(features, memory);
         streamedFeatures = features;
@@ -145,6 +147,11 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     @Override
     public void onConvertedRows(ConvertedRows rows) {
         applyChange(() -> table.importRows(rows));
+    }
+
+    @Override
+    public boolean isLeafServing() {
+        return memory.hasScoredFrames();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,6 +112,18 @@ final class LoadTracker {
         load.setSource(Collections.min(load.report.publishers(), Comparator.comparingLong(this::sumWeights)), true);
     }
 
+    /** If the other streams from the publishers are as slow as that of {@code head}, the publishers are the limit. */
+    private boolean mayBeBottleneck(Load head) {
+        double[] byteRates = treeByTableId.values().stream()
+                .flatMap(tree -> tree.loads.stream())
+                .filter(load -> load.isDirect && !load.equals(head))
+                .mapToDouble(load -> load.rate * load.report.weight())
+                .toArray();
+        return byteRates.length == 0
+                || DoubleStream.of(byteRates).filter(Double::isFinite).average().orElse(0)
+                        > MIN_SPEEDUP * head.rate * head.report.weight();
+    }
+
     private long sumWeights(String publisher) {
         return treeByTableId.values().stream()
                 .flatMap(tree -> tree.findChildren(publisher))
@@ -153,6 +166,11 @@ final class LoadTracker {
             if (nowNanos - checkNanos >= CHECK_INTERVAL_NANOS) {
                 checkNanos = nowNanos;
                 checkLoads();
+            }
+            if (!report.source().isEmpty() && !report.source().equals(load.source)) {
+                logger.info(
+                        "Moving the load of the leaf at {} from {} to {}, at {}% of the table",
+                        load.getAddress(), report.source(), load.source, Math.round(100 * load.getFraction()));
             }
             return load.source;
         }
@@ -225,6 +243,7 @@ final class LoadTracker {
                 if (source.isDirect
                         && source.isSlow()
                         && !load.wasDemoted
+                        && mayBeBottleneck(source)
                         && countChildren(load) < MAX_CHILD_COUNT
                         && source.getFraction() - load.getFraction() < MAX_PIPELINE_FRACTION) {
                     source.wasDemoted = true;

@@ -46,6 +46,7 @@ final class LoadTrackerTest {
     private List<String> publishers = listPublishers(6);
     private LoadTracker tracker = new LoadTracker();
     private double healthyRate = LEAF_GIGABYTES_PER_SECOND;
+    private int moveCount;
     private int step;
     private double publishedSize;
 
@@ -67,6 +68,7 @@ final class LoadTrackerTest {
     void slowPublishersStillSendEachTableOnce() {
         publishers = listPublishers(1);
         assertLoads(70, 1.1);
+        assertThat(moveCount).isZero();
     }
 
     @Test
@@ -147,6 +149,7 @@ final class LoadTrackerTest {
             Map<String, Integer> childCounts = new HashMap<>();
             for (Leaf leaf : loading) {
                 if ((step - leaf.startStep) % STEPS_PER_REPORT == 0) {
+                    String previousSource = leaf.source;
                     leaf.source = tracker.selectSource(
                             new LoadReport(
                                     "table-" + leaf.table,
@@ -157,6 +160,7 @@ final class LoadTrackerTest {
                                     leaf.loaded / leaf.size,
                                     publishers),
                             MILLISECONDS.toNanos((long) step * STEP_MILLIS));
+                    moveCount += previousSource.isEmpty() || previousSource.equals(leaf.source) ? 0 : 1;
                 }
                 childCounts.merge(leaf.source, 1, Integer::sum);
             }

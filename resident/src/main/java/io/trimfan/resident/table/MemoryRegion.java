@@ -18,9 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryRegion {
     static final long HUGE_PAGE_SIZE = 2 << 20;
 
-    /** Leaves the other cores to the frames of a leaf that loads a table while it serves. */
+    /** Leaves one core to the thread that writes the rows. */
     private static final int COMMIT_THREAD_COUNT =
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+            Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 4);
 
     private static final Executor COMMIT_THREADS = Executors.newFixedThreadPool(
             COMMIT_THREAD_COUNT,
@@ -33,8 +33,13 @@ public final class MemoryRegion {
 
     private final AtomicLong nextUncommittedOffset = new AtomicLong();
 
-    @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
     public MemoryRegion(long size) {
+        this(size, false);
+    }
+
+    /** A page fault in a virtual machine's host blocks the core at any priority, so only {@code isProcessIdle} allows several threads. */
+    @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
+    MemoryRegion(long size, boolean isProcessIdle) {
         if (size < HUGE_PAGE_SIZE) {
             segment = NativeMemory.allocateAligned(size);
             return;
@@ -44,7 +49,7 @@ public final class MemoryRegion {
         segment = ALL.asSlice(Math.ceilDiv(mapping.get(), HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, size)
                 .reinterpret(Arena.ofAuto(), _ -> unmapOnce(mapping, size));
         NativeAllocator.advisePages(segment.address(), size, NativeAllocator.MADV_HUGEPAGE);
-        for (int thread = 0; thread < COMMIT_THREAD_COUNT; thread++) {
+        for (int thread = 0; thread < (isProcessIdle ? COMMIT_THREAD_COUNT : 1); thread++) {
             COMMIT_THREADS.execute(this::commitPages);
         }
     }

@@ -43,6 +43,11 @@ public final class TableMemory {
         usedBytes.addAndGet(-size);
     }
 
+    /** Whether a decoder has begun a frame. */
+    public boolean hasScoredFrames() {
+        return frameCounters.stream().anyMatch(counter -> counter.get() > 0);
+    }
+
     AtomicLong createFrameCounter() {
         AtomicLong counter = new AtomicLong();
         frameCounters.add(counter);

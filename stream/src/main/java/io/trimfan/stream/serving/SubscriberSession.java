@@ -109,7 +109,7 @@ final class SubscriberSession implements LinkListener {
             sender.close();
         }
         if (cause != null && nodeId != null) {
-            logger.info("The connection of {} has failed: {}", nodeId, cause.toString());
+            logger.info("The connection of {} has ended: {}", nodeId, cause.toString());
         }
     }
 

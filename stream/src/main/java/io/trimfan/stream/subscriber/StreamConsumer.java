@@ -17,6 +17,11 @@ public interface StreamConsumer {
     /** The proofs are by the subscriber's clock. */
     void onProgress(Progress progress);
 
+    /** Returns how many bytes beyond the sender's window may be in flight at present. */
+    default int getExtraWindowBytes() {
+        return 0;
+    }
+
     /** Replaces the proofs so far by the earlier time {@code nanos}, if the consumer has any. */
     default void revokeProofs(long nanos) {}
 }

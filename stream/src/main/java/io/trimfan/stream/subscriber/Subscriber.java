@@ -88,6 +88,7 @@ public final class Subscriber {
         private String storeId = "";
         private boolean isRevoked;
         private long unacknowledgedBytes;
+        private int extraWindowBytes;
 
         Session(String publisherAddress) {
             connection = directory.connect(publisherAddress, PING_TICK_COUNT, this);
@@ -126,7 +127,10 @@ public final class Subscriber {
             } else {
                 consumer.onFrame(kind, reader, frameLength, connection.getClockOffsetNanos());
             }
-            unacknowledgedBytes += frameLength;
+            // Acknowledging bytes in advance widens the window.
+            int newExtraWindowBytes = consumer.getExtraWindowBytes();
+            unacknowledgedBytes += (long) frameLength + newExtraWindowBytes - extraWindowBytes;
+            extraWindowBytes = newExtraWindowBytes;
             if (unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES) {
                 connection.sendFrame(FrameKind.ACKNOWLEDGEMENT, new WireWriter().writeVarint(unacknowledgedBytes));
                 unacknowledgedBytes = 0;

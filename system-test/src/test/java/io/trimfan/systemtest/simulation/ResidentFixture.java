@@ -242,6 +242,11 @@ final class ResidentFixture {
         }
 
         @Override
+        public boolean isLeafServing() {
+            return table.isLeafServing();
+        }
+
+        @Override
         public boolean isIntact() {
             return table.isIntact();
         }
