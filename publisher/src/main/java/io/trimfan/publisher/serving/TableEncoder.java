@@ -85,7 +85,7 @@ final class TableEncoder implements BlockEncoder {
 
     @Override
     public int getSize() {
-        return size;
+        return size + skippedOrdinals.getFields().getSize();
     }
 
     @Override
