@@ -114,8 +114,9 @@ final class EventCheck {
     private void deliverCreatingUpdates(long id, RandomGenerator random) {
         List<CounterEvent> events =
                 new ArrayList<>(createEvents(List.of(Kind.UPDATE_LIKES, Kind.UPDATE_SHARES), random));
-        events.replaceAll(event -> event.withTtl(LONG_TTL));
-        events.set(0, new CounterEvent(Kind.WRITE, 0, events.getFirst().timeMillis(), null));
+        // The counters of the two groups add up, and must stay in range.
+        events.replaceAll(event -> new CounterEvent(event.kind(), event.value() / 2, event.timeMillis(), LONG_TTL));
+        events.set(0, new CounterEvent(Kind.WRITE, 1, events.getFirst().timeMillis(), null));
         boolean expires = random.nextInt(4) == 0;
         if (expires) {
             events.add(events.removeLast().withTtl(SHORT_TTL));
@@ -124,12 +125,11 @@ final class EventCheck {
         deliveries.add(events.get(random.nextInt(STREAM_LENGTH)));
         Collections.shuffle(deliveries, random);
         runForEach(deliveries, event -> deliverEvent(id, event));
-        // The write's counters are 0, so the updates start from the cold-start row.
         int score = 0;
-        for (CounterEvent event : events) {
+        for (CounterEvent event : events.subList(1, STREAM_LENGTH)) {
             score = event.applyTo(score);
         }
-        expectScore(id, expires ? 0 : score, deliveries.toString());
+        expectScore(id, events.getFirst().applyTo(0) + (expires ? 0 : score), deliveries.toString());
     }
 
     /** Concurrent updates of different features both survive, and no earlier event undoes a deletion. */
