@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.IntSupplier;
 
 /**
- * Decides from a worker's recent traffic how long a request waits for others, and how many form a batch. Only the worker's thread
+ * Decides from a worker's recent traffic how long a fan-out waits for others, and how many form a batch. Only the worker's thread
  * accesses it. See journal/request-batches.md.
  */
 final class BatchPolicy {
@@ -47,7 +47,7 @@ final class BatchPolicy {
         lastArrivalNanos = nowNanos;
     }
 
-    /** Records a new request, while its worker has {@code requestCount} requests in progress. */
+    /** Records a fan-out that is ready, while its worker has {@code requestCount} requests in progress. */
     void recordArrival(int frameCount, int requestCount, long nowNanos) {
         meanGapNanos += SLOW_WEIGHT * ((double) Math.min(nowNanos - lastArrivalNanos, MAX_GAP_NANOS) - meanGapNanos);
         lastArrivalNanos = nowNanos;
@@ -67,17 +67,12 @@ final class BatchPolicy {
         serialNanos += (errorNanos > 0 ? SLOW_WEIGHT : FAST_WEIGHT) * errorNanos;
     }
 
-    /** Returns how long a request may wait for others, if its response is due in {@code remainingNanos}. */
+    /** Returns how long a fan-out may wait for others, if its response is due in {@code remainingNanos}. */
     long computeWindowNanos(long remainingNanos) {
         double frameRate = meanFrameCount * (double) SECONDS.toNanos(1) / Math.max(1, meanGapNanos);
         double spareNanos = (double) remainingNanos - meanGatherNanos;
         double windowNanos = Math.min(WINDOW_NANOS_PER_FRAME_RATE * frameRate, spareNanos / SPARE_TIME_DIVISOR);
         return Math.min(maxWindowNanos, (long) windowNanos);
-    }
-
-    /** Returns how long a request that has its rows may wait for those of the others, after {@code waitedNanos} of its window. */
-    long computeFetchWaitNanos(long windowNanos, long waitedNanos) {
-        return Math.max(0, Math.min(windowNanos / 2, maxWindowNanos - waitedNanos));
     }
 
     /** Returns the size at which a batch starts before the end of its window. It is 1 unless waiting would pay. */

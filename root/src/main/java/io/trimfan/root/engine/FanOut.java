@@ -94,6 +94,7 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
         startNanos = getNanoTime();
         lastSendNanos = startNanos;
         pendingCount = targets.size();
+        context.metrics().recordStage(Stage.BATCH, startNanos - readyNanos);
         for (PartitionTarget target : targets) {
             ReplicaSet replicas = worker.connections().getReplicaSet(target.partition());
             calls.add(new PartitionCall(callContext, target, replicas, replicaSeed, this));

@@ -112,7 +112,7 @@ public final class ScoringEngine implements ScoringService {
                     new Projector(),
                     new ResidentEncoder(),
                     random,
-                    new FanOutBatcher(runtime, context.rowCache(), random, policy, load, context.metrics()),
+                    new FanOutBatcher(runtime, random, policy, load, context.metrics()),
                     new StepQueue(runtime.scheduler()),
                     load));
             connections.start();

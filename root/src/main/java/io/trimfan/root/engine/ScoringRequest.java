@@ -32,7 +32,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its worker: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
-final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
+final class ScoringRequest implements FanOut.Listener {
     /** The share of the timeout that is kept for encoding the response and for the network. */
     private static final int MARGIN_DIVISOR = 8;
 
@@ -61,7 +61,6 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
     private long requestId;
     private boolean includesPaused;
     private OptionalLong replicaSeed = OptionalLong.empty();
-    private FanOutBatcher.@Nullable Slot batchSlot;
     private @Nullable FanOutInput input;
     private long fetchNanos;
     private @Nullable String fetchError;
@@ -117,24 +116,8 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
         includesPaused = context.pausedLeafShare().trySelectRequest(requestId, fetchNanos);
         if (permit.needsSample()) {
             fetchSample();
-        } else if (assignment.hasLargeRows()) {
-            // The other requests of a batch would wait for these rows.
-            fetchAlone();
         } else {
-            getWorker().batcher().addRequest(this, targets.size(), responseDueNanos);
-        }
-    }
-
-    @Override
-    public void startFetch(RowCache.FetchBatch fetches, FanOutBatcher.Slot slot) {
-        batchSlot = slot;
-        fetchNanos = getNanoTime();
-        runStep(() -> fetchSnapshot(fetches));
-    }
-
-    private void fetchAlone() {
-        try (RowCache.FetchBatch fetches = context.rowCache().openFetchBatch()) {
-            fetchSnapshot(fetches);
+            fetchSnapshot();
         }
     }
 
@@ -157,7 +140,7 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
                         responseDueNanos,
                         () -> runStep(() -> {
                             permit.reserveBySample(sample.collectRows(), ids.length);
-                            runOnMatchingWorker(this::fetchAlone);
+                            runOnMatchingWorker(this::fetchSnapshot);
                         }));
     }
 
@@ -214,7 +197,7 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
         return held;
     }
 
-    private void fetchSnapshot(RowCache.FetchBatch fetches) {
+    private void fetchSnapshot() {
         long startNanos = getNanoTime();
         RequiredGroups groups = context.view().getRequiredGroups();
         if (responseDueNanos - startNanos <= 0) {
@@ -235,7 +218,8 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
         boolean keepsFailedRows = (residency != Residency.NONE || !held.equals(indexed)) && !query.keepsValues();
         ResidentRows unfetched = fetchesValues ? ResidentRows.NONE : held;
         context.metrics().recordIndexHits(unfetched.getResidentCount());
-        RowCache.RequestLookup lookup = fetches.lookUpRequest(
+        RowCache.RequestLookup lookup = context.rowCache()
+                .lookUpRequest(
                         query.userId(),
                         fetchesValues ? query.candidateIds() : held.listOtherIds(),
                         groups,
@@ -290,7 +274,6 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
             step.run();
             return;
         }
-        leaveBatch();
         assignment.release();
         assignment = WorkerAssignment.assignWorker(workers, hasLargeRows);
         submitContinuation(step);
@@ -321,25 +304,11 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
                 includesPaused,
                 routedPartitions);
         FanOut fanOut = new FanOut(context, getWorker(), input, targets, snapshot, this);
-        FanOutBatcher.Slot slot = takeBatchSlot();
-        if (slot == null) {
-            getWorker().batcher().startAlone(fanOut);
+        if (restartCount == 0) {
+            getWorker().batcher().addMember(fanOut, targets.size(), responseDueNanos);
         } else {
-            slot.fillSlot(fanOut);
+            getWorker().batcher().startAlone(fanOut);
         }
-    }
-
-    private void leaveBatch() {
-        FanOutBatcher.Slot slot = takeBatchSlot();
-        if (slot != null) {
-            slot.releaseSlot();
-        }
-    }
-
-    private FanOutBatcher.@Nullable Slot takeBatchSlot() {
-        FanOutBatcher.Slot slot = batchSlot;
-        batchSlot = null;
-        return slot;
     }
 
     @Override
@@ -353,7 +322,7 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
         if (reason != RestartReason.GROUPS) {
             context.metrics().recordValueRestart();
         }
-        submitContinuation(this::fetchAlone);
+        submitContinuation(this::fetchSnapshot);
         return true;
     }
 
@@ -380,7 +349,6 @@ final class ScoringRequest implements FanOutBatcher.Request, FanOut.Listener {
     public void onError(RuntimeException error) {
         permit.finishScoring(false);
         result.completeExceptionally(error);
-        leaveBatch();
     }
 
     private void runStep(Runnable step) {

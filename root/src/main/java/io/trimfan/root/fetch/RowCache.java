@@ -75,28 +75,15 @@ public final class RowCache implements ChangeListener {
     /** The two lookups of a scoring request. */
     public record RequestLookup(RowLookup user, RowLookup candidates) {}
 
-    /** Collects the missing rows of several lookups, and fetches them in one store call when it is closed. Not thread-safe. */
-    public final class FetchBatch implements AutoCloseable {
-        private final List<PendingRow> rows = new ArrayList<>();
-
-        private FetchBatch() {}
-
-        /** Like {@link RowCache#lookUpRows}, for a user and candidates. */
-        public RequestLookup lookUpRequest(
-                long userId, long[] candidateIds, RequiredGroups groups, GroupDemand demand, long nowNanos) {
-            return new RequestLookup(
-                    lookUpRows(Scope.USER, new long[] {userId}, groups, demand, nowNanos, rows),
-                    lookUpRows(Scope.CANDIDATE, candidateIds, groups, demand, nowNanos, rows));
-        }
-
-        @Override
-        public void close() {
-            fetcher.fetchRows(rows);
-        }
-    }
-
-    public FetchBatch openFetchBatch() {
-        return new FetchBatch();
+    /** Like {@link #lookUpRows}, with one store call for the user and the candidates. */
+    public RequestLookup lookUpRequest(
+            long userId, long[] candidateIds, RequiredGroups groups, GroupDemand demand, long nowNanos) {
+        List<PendingRow> batch = new ArrayList<>();
+        RequestLookup lookup = new RequestLookup(
+                lookUpRows(Scope.USER, new long[] {userId}, groups, demand, nowNanos, batch),
+                lookUpRows(Scope.CANDIDATE, candidateIds, groups, demand, nowNanos, batch));
+        fetcher.fetchRows(batch);
+        return lookup;
     }
 
     /** Returns the IDs of up to {@code maxCount} cached candidates, most recently used first. Scans the whole index. */

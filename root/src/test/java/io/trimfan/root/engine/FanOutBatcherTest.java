@@ -1,9 +1,5 @@
 package io.trimfan.root.engine;
 
-import io.trimfan.root.fetch.RequiredGroups;
-import io.trimfan.root.fetch.GroupDemand;
-import io.trimfan.root.fetch.RowCache;
-import java.util.function.BiConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,9 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FanOutBatcherTest {
-    private static final RequiredGroups NO_GROUPS = new RequiredGroups(List.of(), List.of(), 0);
-
-    private final List<Integer> fetchSizes = new ArrayList<>();
     private final ManualScheduler scheduler = new ManualScheduler();
     private final WorkerLoad load = new WorkerLoad(0);
     private final List<String> events = new ArrayList<>();
@@ -32,7 +25,6 @@ class FanOutBatcherTest {
     private final Set<Long> seeds = new HashSet<>();
     private FanOutBatcher batcher = createBatcher(15);
     private long nowMillis;
-    private long nextUserId;
     private int frameCount = 40;
     private int frameBytes = 18_000;
     private long scoringMicros = 500;
@@ -72,43 +64,6 @@ class FanOutBatcherTest {
 
         assertThat(events).containsExactly("plan a", "plan b", "send a", "send b", "await a", "await b");
         assertThat(seeds).hasSize(1);
-    }
-
-    @Test
-    void batchFetchesInOneCallAndLeavesWhenEveryFetchHasEnded() {
-        prepareBatchesOfThree();
-
-        addMember("cached");
-        addMember("slow", (slot, member) -> scheduler.schedule(MILLISECONDS.toNanos(2), () -> slot.fillSlot(member)));
-        addMember("failed", (slot, _) -> scheduler.schedule(MILLISECONDS.toNanos(3), slot::releaseSlot));
-        scheduler.advanceToMillis(nowMillis + 50);
-
-        assertThat(fetchSizes).containsExactly(3);
-        assertThat(waitMillis).containsExactly(3L, 3L);
-        assertThat(seeds).hasSize(1);
-    }
-
-    @Test
-    void stalledFetchDelaysTheOthersByHalfAWindow() {
-        prepareBatchesOfThree();
-
-        addMember("cached");
-        addMember("slow", (slot, member) -> scheduler.schedule(MILLISECONDS.toNanos(20), () -> slot.fillSlot(member)));
-        addMember("stalled", (_, _) -> {});
-        scheduler.advanceToMillis(nowMillis + 50);
-
-        assertThat(waitMillis).containsExactly(6L, 20L);
-    }
-
-    @Test
-    void bothWaitsTogetherStayWithinTheOption() {
-        prepareBatchesOfThree();
-
-        addMember("cached");
-        addMember("stalled", (_, _) -> {});
-        scheduler.advanceToMillis(nowMillis + 50);
-
-        assertThat(waitMillis).containsExactly(15L);
     }
 
     @Test
@@ -174,15 +129,6 @@ class FanOutBatcherTest {
         assertThat(waitMillis).contains(5L).allMatch(millis -> millis <= 5);
     }
 
-    private void prepareBatchesOfThree() {
-        addRequests(3);
-        runSteadyTraffic(4);
-        scheduler.advanceToMillis(nowMillis += 15);
-        fetchSizes.clear();
-        waitMillis.clear();
-        seeds.clear();
-    }
-
     private void addRequests(int requestCount) {
         IntStream.range(0, requestCount).forEach(load::addRequest);
     }
@@ -201,11 +147,6 @@ class FanOutBatcherTest {
     }
 
     private void addMember(String name) {
-        addMember(name, FanOutBatcher.Slot::fillSlot);
-    }
-
-    /** {@code fetcher} ends the request's fetch, at once or later. */
-    private void addMember(String name, BiConsumer<FanOutBatcher.Slot, FanOutBatcher.Member> fetcher) {
         long readyNanos = scheduler.getNanoTime();
         FanOutBatcher.Member member = new FanOutBatcher.Member() {
             @Override
@@ -225,23 +166,12 @@ class FanOutBatcherTest {
                 waitMillis.add(NANOSECONDS.toMillis(sentNanos - readyNanos));
             }
         };
-        batcher.addRequest((fetches, slot) -> {
-            var _ = fetches.lookUpRequest(nextUserId++, new long[0], NO_GROUPS, GroupDemand.REQUIRED_GROUPS, 0);
-            fetcher.accept(slot, member);
-        }, frameCount, readyNanos + MILLISECONDS.toNanos(remainingMillis));
+        batcher.addMember(member, frameCount, readyNanos + MILLISECONDS.toNanos(remainingMillis));
     }
 
     private FanOutBatcher createBatcher(int maxWaitMillis) {
         return new FanOutBatcher(
                 new WorkerRuntime(scheduler, (_, _) -> {}),
-                new RowCache(
-                        keys -> {
-                            fetchSizes.add(keys.size());
-                            return List.of();
-                        },
-                        1 << 20,
-                        scheduler,
-                        new SimpleMeterRegistry()),
                 new SplittableRandom(1),
                 new BatchPolicy(MILLISECONDS.toNanos(maxWaitMillis), () -> concurrencyLimit, 0),
                 load,

@@ -255,9 +255,7 @@ class RowCacheTest {
 
     @Test
     void userAndCandidatesShareOneFetch() {
-        try (RowCache.FetchBatch fetches = cache.openFetchBatch()) {
-            var _ = fetches.lookUpRequest(9, new long[] {1, 2}, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, 0);
-        }
+        var _ = cache.lookUpRequest(9, new long[] {1, 2}, NO_GROUPS, GroupDemand.REQUIRED_GROUPS, 0);
 
         assertThat(fetches).extracting(Fetch::ids).containsExactly(List.of(9L, 1L, 2L));
     }
