@@ -9,7 +9,7 @@ final class FloatFormatter {
     /*
      * As in Giulietti's Schubfach, take the scale k with 10^-k <= ulp < 10^-(k-1). The interval that rounds to the float
      * then holds at least one decimal with k fraction digits, and at most one with fewer. For k <= 12, the product of a
-     * float and 10^k is exact in a double (24 + 28 bits), so two multiplications find the shortest decimal.
+     * float and 10^k is exact in a long: the significand times 5^k (24 + 28 bits), shifted.
      */
 
     /** The length of the longest output, such as {@code -0.000015258793} or {@code -1.17549435E-38}. */
@@ -24,10 +24,10 @@ final class FloatFormatter {
     private static final int FRACTION_MASK = (1 << (Float.PRECISION - 1)) - 1;
     private static final int MAX_SCALE = 12;
     private static final long ZERO_CHARACTERS = 0x3030_3030_3030_3030L;
-    private static final long[] LONG_POWERS_OF_TEN =
+    private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> power * 10).limit(MAX_SCALE + 1).toArray();
-    private static final double[] POWERS_OF_TEN =
-            LongStream.of(LONG_POWERS_OF_TEN).asDoubleStream().toArray();
+    private static final long[] POWERS_OF_FIVE =
+            LongStream.iterate(1, power -> power * 5).limit(MAX_SCALE).toArray();
     private static final int[] SCALE_BY_EXPONENT = IntStream.rangeClosed(MIN_EXPONENT, MAX_EXPONENT)
             .map(exponent -> (int) Math.ceil(-Math.log10(Math.ulp(Math.scalb(1f, exponent)))))
             .toArray();
@@ -42,19 +42,27 @@ final class FloatFormatter {
         if (exponent < MIN_EXPONENT || exponent > MAX_EXPONENT || (bits & FRACTION_MASK) == 0) {
             return writeText(Float.toString(value), output, offset);
         }
-        double magnitude = Math.abs(value);
         int scale = SCALE_BY_EXPONENT[exponent - MIN_EXPONENT];
-        double scaled = magnitude * POWERS_OF_TEN[scale - 1];
-        double shorter = Math.rint(scaled);
-        boolean hasShorter = 2 * Math.abs(shorter - scaled) < Math.ulp(value) * POWERS_OF_TEN[scale - 1];
-        int digits = (int) (hasShorter ? shorter * 10 : Math.rint(scaled * 10));
-        int integerPart = (int) magnitude;
-        long fraction = digits * LONG_POWERS_OF_TEN[MAX_SCALE - scale] - integerPart * LONG_POWERS_OF_TEN[MAX_SCALE];
+        int significand = (bits & FRACTION_MASK) | (FRACTION_MASK + 1);
+        int shift = Float.PRECISION - exponent - scale;
+        long ulp = POWERS_OF_FIVE[scale - 1];
+        long scaled = significand * ulp;
+        long shorter = shiftRounding(scaled, shift);
+        // All ones if the shorter decimal rounds to the value. A branch would be mispredicted for every other score.
+        long shorterMask = (2 * Math.abs((shorter << shift) - scaled) - ulp) >> (Long.SIZE - 1);
+        long digits = ((shorter * 10) & shorterMask) | (shiftRounding(scaled * 5, shift - 1) & ~shorterMask);
+        int integerPart = (int) ((long) significand >> (Float.PRECISION - 1 - exponent));
+        long fraction = digits * POWERS_OF_TEN[MAX_SCALE - scale] - integerPart * POWERS_OF_TEN[MAX_SCALE];
         // The digits of a positive value overwrite the sign. No step has an unpredictable branch.
         output[offset] = '-';
         int pointOffset = writeInteger(integerPart, output, offset + (bits >>> (Integer.SIZE - 1)));
         output[pointOffset] = '.';
         return writeFraction(fraction, output, pointOffset + 1);
+    }
+
+    /** Divides by a power of two, and rounds ties to even. */
+    private static long shiftRounding(long value, int shift) {
+        return (value + (1L << (shift - 1)) - 1 + ((value >> shift) & 1)) >> shift;
     }
 
     private static int writeInteger(int value, byte[] output, int offset) {
