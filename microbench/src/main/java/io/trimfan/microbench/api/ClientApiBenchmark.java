@@ -15,6 +15,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
 import io.trimfan.api.v1.ScoreRequest;
 import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
@@ -91,15 +92,18 @@ public final class ClientApiBenchmark {
     }
 
     private static int startApiServer(ConstantScoringService service, Credentials credentials) {
-        FeatureStore unusedStore = Reflection.newProxy(FeatureStore.class, (_, method, _) -> {
-            throw new UnsupportedOperationException(method.getName());
+        // No call reads or writes rows.
+        FeatureStore store = Reflection.newProxy(FeatureStore.class, (_, method, _) -> switch (method.getName()) {
+            case "getShardCount" -> 1;
+            case "getAccess" -> StoreAccess.READ_ONLY;
+            default -> throw new UnsupportedOperationException(method.getName());
         });
         return ApiServer.start(
                         HostAndPort.fromParts(HOST, 0),
                         CongestionControl.SYSTEM,
                         credentials,
                         service,
-                        unusedStore,
+                        store,
                         Metrics.createRegistry(),
                         null,
                         null)
