@@ -12,7 +12,7 @@ workers whenever one was busy. Now the window starts with the first member, and 
 
 | option | why or why not |
 | --- | --- |
-| Collect at admission, and fetch together | One wake-up less, but every member would wait for the slowest fetch, whose p99 is 11 ms. Not built. |
+| Collect at admission, and fetch together | One wake-up less, but every member would wait for the slowest fetch, whose p99 is 11 ms. [Built later](root-request-path.md#collecting-a-batch-before-its-fetch), and reverted. |
 | **Collect after the fetch** | A slow fetch only moves its request to the next batch. |
 | One frame that holds several requests | Saves 63 bytes and a checksum per request. Frames in one write need no change of protocol, and work with older leaves. Not built. |
 
