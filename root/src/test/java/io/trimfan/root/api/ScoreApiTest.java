@@ -276,7 +276,8 @@ class ScoreApiTest extends AbstractApiTest {
                 .untilAsserted(() -> assertThatThrownBy(
                                 () -> new Socket(InetAddress.getLoopbackAddress(), port).close())
                         .isInstanceOf(ConnectException.class));
-        assertThat(closer.join(Duration.ofMillis(500))).isFalse();
+        // Longer than Armeria takes to abort a call that it does not know of.
+        assertThat(closer.join(Duration.ofSeconds(6))).isFalse();
         gate.complete(null);
 
         assertThat(call.get().getResultsCount()).isOne();
