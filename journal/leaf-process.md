@@ -78,10 +78,13 @@ With four JVMs on three cores, the warm-up of the linear word kernels never ende
 allocated its vector. C2's log shows why: the result of `broadcast` has its exact class only after late inlining, so the store first sees a virtual call of `vspecies`, and fails with "missing constant". C2 tries
 again when that call is resolved, and in some compilations that fails too. A cast to the constant class binds the call during parsing. The warm-up then ended in 55 of 55 JVMs.
 
+The same experiment with AVX2 found that a tree kernel with eight masks in registers allocated its last ones in 20 of 29 JVMs, probably at C2's limit on inlining. It had passed every test and run before.
+The kernel has four again. The AVX2 figures here and in [leaf-masks.md](leaf-masks.md) are from the one with eight.
+
 ## What failed, and wrong guesses
 
 - **I took the tree kernel's samples after its inner loop for mispredictions.** One flat loop over all splits in column order, with the masks in memory, has no branch. It took 51 and 56 µs against 50 and 42.
-  Masks in eight registers, with the lookups in a second loop, equal the old kernel. The loop is limited by its four vector operations per split. That form stayed, because
+  Masks in registers, with the lookups in a second loop, equal the old kernel. The loop is limited by its four vector operations per split. That form stayed, because
   [large ensembles](leaf-masks.md) need the second loop.
 - **Applying only the non-null values of sparse features to the masks** would replace the fill and the scatter. By instruction counts it gains a few µs with AVX2, and loses on denser features. It was not built.
 - **G1** with one thread paused for 1.6 to 9.9 ms, and the serving thread took 9 to 20% longer in a window that included its JIT's warm-up.

@@ -28,11 +28,8 @@ import jdk.incubator.vector.VectorMask;
 final class WordKernels {
     private static final long VECTOR_SIZE = Species.BIT_SIZE / Byte.SIZE;
 
-    /** The bytes of a column that one call covers: four vectors, whose state stays in registers. */
+    /** The bytes of a column whose state stays in registers: four vectors. With eight, C2 often allocates some. */
     static final int STRIP_SIZE = 4 * (int) VECTOR_SIZE;
-
-    /** {@link #applySplits} keeps up to eight vectors of a column in registers. */
-    private static final int MASK_STRIP_SIZE = Math.min(COLUMN_SIZE, 8 * (int) VECTOR_SIZE);
 
     // The ints of a split: the offset of its column, and three fields of a MaskTrees.RowSplit.
     static final int ADDEND_INDEX = 1;
@@ -187,7 +184,7 @@ final class WordKernels {
 
     /** Writes a column of {@code masks} for each subtree from int {@code from}: the leaves that its splits keep in each row. */
     static void applySplits(long block, int[] splits, int[] subtrees, int from, int to, long masks) {
-        for (int strip = 0; strip < COLUMN_SIZE; strip += MASK_STRIP_SIZE) {
+        for (int strip = 0; strip < COLUMN_SIZE; strip += STRIP_SIZE) {
             long columns = boundAddress(block + strip);
             long nextMasks = masks + strip;
             for (int subtree = from; subtree < to; subtree += SUBTREE_LENGTH, nextMasks += COLUMN_SIZE) {
@@ -195,10 +192,6 @@ final class WordKernels {
                 IntVector leaves1 = leaves0;
                 IntVector leaves2 = leaves0;
                 IntVector leaves3 = leaves0;
-                IntVector leaves4 = leaves0;
-                IntVector leaves5 = leaves0;
-                IntVector leaves6 = leaves0;
-                IntVector leaves7 = leaves0;
 
                 int end = subtrees[subtree + SPLIT_END_INDEX];
                 // With != this is not a counted loop for C2, whose set-up would cost as much as a few splits.
@@ -231,44 +224,12 @@ final class WordKernels {
                             IntVector.fromMemorySegment(INTS, ALL, column + 3 * VECTOR_SIZE, LITTLE_ENDIAN)
                                     .add(addend)
                                     .compare(GT, bound));
-                    if (MASK_STRIP_SIZE > STRIP_SIZE) {
-                        leaves4 = leaves4.lanewise(
-                                AND,
-                                kept,
-                                IntVector.fromMemorySegment(INTS, ALL, column + 4 * VECTOR_SIZE, LITTLE_ENDIAN)
-                                        .add(addend)
-                                        .compare(GT, bound));
-                        leaves5 = leaves5.lanewise(
-                                AND,
-                                kept,
-                                IntVector.fromMemorySegment(INTS, ALL, column + 5 * VECTOR_SIZE, LITTLE_ENDIAN)
-                                        .add(addend)
-                                        .compare(GT, bound));
-                        leaves6 = leaves6.lanewise(
-                                AND,
-                                kept,
-                                IntVector.fromMemorySegment(INTS, ALL, column + 6 * VECTOR_SIZE, LITTLE_ENDIAN)
-                                        .add(addend)
-                                        .compare(GT, bound));
-                        leaves7 = leaves7.lanewise(
-                                AND,
-                                kept,
-                                IntVector.fromMemorySegment(INTS, ALL, column + 7 * VECTOR_SIZE, LITTLE_ENDIAN)
-                                        .add(addend)
-                                        .compare(GT, bound));
-                    }
                 }
                 long target = boundAddress(nextMasks);
                 leaves0.intoMemorySegment(ALL, target, LITTLE_ENDIAN);
                 leaves1.intoMemorySegment(ALL, target + VECTOR_SIZE, LITTLE_ENDIAN);
                 leaves2.intoMemorySegment(ALL, target + 2 * VECTOR_SIZE, LITTLE_ENDIAN);
                 leaves3.intoMemorySegment(ALL, target + 3 * VECTOR_SIZE, LITTLE_ENDIAN);
-                if (MASK_STRIP_SIZE > STRIP_SIZE) {
-                    leaves4.intoMemorySegment(ALL, target + 4 * VECTOR_SIZE, LITTLE_ENDIAN);
-                    leaves5.intoMemorySegment(ALL, target + 5 * VECTOR_SIZE, LITTLE_ENDIAN);
-                    leaves6.intoMemorySegment(ALL, target + 6 * VECTOR_SIZE, LITTLE_ENDIAN);
-                    leaves7.intoMemorySegment(ALL, target + 7 * VECTOR_SIZE, LITTLE_ENDIAN);
-                }
             }
         }
     }
