@@ -57,4 +57,4 @@ The test keeps its original order.
 
 ## Not built
 
-Leaves that load from each other, a resident set smaller than the store, and a partial table for a rollback's target. The mirrors' last commit is 6331c605.
+Leaves that load from each other, and a partial table for a rollback's target. The mirrors' last commit is 6331c605.

@@ -76,6 +76,9 @@ accept it. The leaf's load shared the cores with the root and the store. The cau
 With 10 million posts of 8 features in SQLite, two publishers and two leaves on the same cores, the set shrank to 5.27 million rows. The leaves had their rows 19 s after their first attempt, and no polled proof was older than 0.41 s.
 One root then sent 600 requests per second. It samples a quarter of what a large cluster does, and 14% of its IDs still missed after 50 s, with 5,000 admissions per second.
 
+**That run failed.** It began with half of all rows inline, on a cold root, and the root was overloaded in 7 of the first 11 seconds. It was 97.1% complete, and 100% after those. 18 rows were over 2 s old, and the oldest 13 s. That
+fits a cached row that stands in for a fetch that has timed out, but the rows were not traced. At 200 requests per second, a run passed with 100% and an oldest row of 1.78 s, although fetches failed in its warm-up too.
+
 ## The inline path
 
 `perf` samples with all and with half of the posts, in µs per request, in JVMs that were still compiling:
