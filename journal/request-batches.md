@@ -30,6 +30,22 @@ One root and 14 leaves on 5 cores of a busy machine, 300,000 posts, 250 requests
 
 Half of the gain is in user space, although no work is shared there: code and tables are still in the caches for the second frame.
 
+On [separate machines](quarter-with-batches.md), a leaf's process fell from 320 to 193 µs per frame, and the machines' CPU time from 30 to 23 ms per request at 7,500/s. Those clusters also differ
+in their hosts, and in the root's index.
+
+## A leaf's threads
+
+A leaf gave connections to its threads in turn. But one of a root's connections now carries nearly all its frames, and those land at random: with 24 roots and 4 threads, the busiest
+thread would get about 8 or 9 of them instead of 6. That is arithmetic; the imbalance was not measured before the fix.
+
+| option | why or why not |
+| --- | --- |
+| One thread for sockets, and a shared queue for scoring | The best tail, but two more wake-ups per batch, or about a tenth of the leaf's CPU time. Not built. |
+| The root names its worker in the handshake | Changes a released message, and ignores that clients load roots unevenly. |
+| **Move a connection when the threads' measured loads differ** | No cost per frame. On separate machines, a leaf's threads were within 1 point of each other. |
+
+Netty reads from a newly registered channel before it runs a listener that was added after the registration. The test with TLS found that.
+
 ## Wrong guesses
 
 Each of these came from the simulation's existing tests.
