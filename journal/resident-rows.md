@@ -48,7 +48,19 @@ second. So a paused leaf resumes only on real savings, or on a bounded credit. R
 ## An upgrade under load
 
 A cluster of 6331c605 with 2 roots, 4 partitions of 2 leaves and 30,000 posts was upgraded by the changelog's steps during 300 s at 40 requests/s. All 11,969 responses were complete, with no wrong score. While old roots
-sent to new leaves, those received 1.03 times their required bytes, and the worst second had 488 kB per request against 72 kB afterwards. The capacity meanwhile was not measured.
+sent to new leaves, those received 1.03 times their required bytes, and the worst second had 488 kB per request against 72 kB afterwards. 
+
+A second upgrade, to commit 5abfa96b, had 200,000 posts and 100 requests/s on 5 cores. All 52,097 responses were complete, with no wrong score. Each row is 20 s, at least 30 s after its step.
+
+| upgraded so far | serving CPU per request, ms | kB per request |
+| --- | ---: | ---: |
+| Nothing | 8.7 | 65 |
+| Store, registry, publishers, one leaf of each partition | 8.7 | 400 to 490 |
+| The roots too | 6.8 | 65 |
+| Everything | 5.8 | 65 |
+
+So where CPU time is the limit, an upgrade keeps its capacity. Where the roots' links are, it has a seventh until the roots are upgraded. After that only the upgraded leaves get frames, which halves the leaves' capacity.
+Those are inferences from the costs; no search for the goodput ran in these states.
 
 ## Found on the way
 
