@@ -85,3 +85,20 @@ The divisor is the leaf's own count of required bytes, which `ResidentByteBoundT
 | 1 request/s | 0.92 to 0.94 | Not run |
 
 Under the backfill the store read 0.100 rows per candidate, against 0.056, because the publisher reads every changed row.
+
+**Heavy updates.** A profile at 8,000 updates/s put most of the CPU time in the store's writes, which 6331c605 has too. A publisher's largest cost was trimming each changed row once per table, so tables with
+the same features now share the blocks of the latest batch. These runs had 150,000 posts, 12 leaves of 2 models, 15,000 updates/s and 100 requests/s, and all were complete. The first two also differ by other commits.
+
+| | Without shared blocks | With them | 6331c605 |
+| --- | ---: | ---: | ---: |
+| p50 and p99, ms | 5.3, 20.6 | 4.8, 19.8 | 7.6, 26.1 |
+| Publishers' CPU per request, ms | 2.60 | 1.98 | |
+| Leaves' | 4.83 | 4.94 | 3.68 |
+| Root's | 3.18 | 2.69 | 4.24 |
+| Store's | 18.89 | 19.26 | 21.99 |
+| Sum | 29.50 | 28.87 | 29.91 |
+
+The sums are within the noise of single runs, and without the store the mirrors still cost less. With 10 leaves and 8,000 updates/s, sharing gained nothing: 1.53 ms before, and 1.59 after.
+
+**New posts:** 300,000 posts, 5,000 updates/s, 1,000 new posts per second that expire after 30 s, and a shift of popularity. All 12,090 requests of 120 s were complete. From second 45 to 120, the leaves went from
+2,411 to 2,375 MB, the publishers from 2,002 to 2,051, the store from 4,397 to 4,551, and the root stayed at 2,255.
