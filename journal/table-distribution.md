@@ -72,7 +72,7 @@ One leaf alone on one core, 1,500 requests/s, and two canaries that each load a 
 
 | Niceness of the stream's and the committing threads | Complete |
 | --- | --- |
-| 0 | 99.87%; later 96.3% and about 99.6% |
+| 0 | 99.87%; later 96.3% and 99.6% |
 | 10 | 100% |
 | 5 | Later 98.1% and 99.1%. A part was lost before the first canary, for a reason that was not found. |
 
@@ -86,3 +86,5 @@ A partial table was not built: the rows that it lacks would still come from the 
 
 A reduced `disjoint-rollouts.json` had 1 million posts, one model, 4 leaves and 200 requests/s, with TLS on 4 cores. It was 100% complete through two promotions, a restart of two leaves, and two rollbacks 2 s apart, which took at most 1.3 s.
 With 10 million posts, a second rollback to a disjoint version needs a serving leaf to load up to 3.7 GB in 25 s. The 0.06 to 0.15 GB/s of the separate machines are too slow for the larger tables.
+
+A reduced `restarts.json` of the same size lost nothing when half of the leaves restarted, nor once both restarted roots were ready, after 14 s. But 6 requests waited too long in a root's queue at the start of a canary, so its worst 10 s were 99.70% complete.
