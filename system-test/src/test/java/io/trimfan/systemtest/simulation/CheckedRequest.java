@@ -198,13 +198,13 @@ final class CheckedRequest {
             coldStartRows.forEach(row -> values.putAll(row.values()));
         }
         values.putAll(
-                getStoredValues(Scope.USER, query.userId(), snapshot.user().getRevision(0), false));
+                getStoredValues(Scope.USER, query.userId(), snapshot.user().getRevision(0), null));
         Row row = snapshot.candidates().rows()[index];
         values.putAll(getStoredValues(
                 Scope.CANDIDATE,
                 query.candidateIds()[index],
                 snapshot.candidates().getRevision(index),
-                row != null && !row.getStaleGroups().isEmpty()));
+                row));
         if (row != null
                 && cluster.store.hasFailedFetch
                 && snapshot.candidates().failedIndexes().get(index)) {
@@ -219,13 +219,13 @@ final class CheckedRequest {
         return values;
     }
 
-    private Map<String, FeatureValue> getStoredValues(Scope scope, long id, long revision, boolean hasSkippedGroups) {
+    private Map<String, FeatureValue> getStoredValues(Scope scope, long id, long revision, Row candidateRow) {
         if (revision == 0) {
             return Map.of();
         }
-        long ageNanos = hasSkippedGroups
-                ? cluster.store.getSkippingRowStalenessNanos(id, revision)
-                : cluster.store.getStalenessNanos(revision);
+        long ageNanos = candidateRow == null
+                ? cluster.store.getStalenessNanos(revision)
+                : cluster.store.getRowStalenessNanos(id, revision, candidateRow);
         SimulatedStore.Write write = cluster.store.getWrite(revision);
         if (write.scope() != scope || write.id() != id || ageNanos > SECONDS.toNanos(30)) {
             throw new AssertionError("revision %d is stale, or not one of %s %d".formatted(revision, scope, id));

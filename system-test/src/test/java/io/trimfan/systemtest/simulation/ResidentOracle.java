@@ -131,12 +131,11 @@ final class ResidentOracle {
         }
         if (index + 1 < states.size()) {
             CandidateState next = states.get(index + 1);
-            // A cached row that has skipped a group's write has neither its values nor its TTL, so only the feed tells
-            // of its expiry.
-            boolean mayLag = next.isExpiry() ? !row.getStaleGroups().isEmpty() : next.startNanos() < recoveryNanos;
+            boolean isSkipped = next.isExpiryOfSkippedGroup(row);
+            boolean mayLag = next.expiredGroup() != null ? isSkipped : next.startNanos() < recoveryNanos;
             long ageNanos = requestNanos
                     - next.startNanos()
-                    - (mayLag && next.isExpiry() ? MILLISECONDS.toNanos(SimulatedStore.EXPIRY_REPORT_MILLIS) : 0);
+                    - (isSkipped ? MILLISECONDS.toNanos(SimulatedStore.EXPIRY_REPORT_MILLIS) : 0);
             if (ageNanos > (mayLag ? MAX_FAULT_AGE_NANOS : MAX_AGE_NANOS)) {
                 throw new AssertionError("revision %d of candidate %d was used %d ms after %s"
                         .formatted(revision, id, NANOSECONDS.toMillis(ageNanos), next));

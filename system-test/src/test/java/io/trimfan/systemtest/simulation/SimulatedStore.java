@@ -49,8 +49,15 @@ final class SimulatedStore implements RowSource {
 
     record Write(Scope scope, long id, long nanos, Map<String, FeatureValue> values, Row row) {}
 
-    /** A candidate's row from {@code startNanos} on, or null for none. {@code isExpiry} is whether a TTL has ended the previous state. */
-    record CandidateState(long startNanos, Row row, boolean isExpiry) {}
+    /** A candidate's row from {@code startNanos} on, or null for none. {@code expiredGroup} is null unless its TTL has ended the previous state. */
+    record CandidateState(long startNanos, Row row, String expiredGroup) {
+        /** A cached row that has skipped a group's write has neither its values nor its TTL, so only the feed tells of its expiry. */
+        boolean isExpiryOfSkippedGroup(Row cachedRow) {
+            return expiredGroup != null
+                    && cachedRow != null
+                    && cachedRow.getStaleGroups().contains(expiredGroup);
+        }
+    }
 
     private record Key(Scope scope, long id) {}
 
@@ -225,7 +232,10 @@ final class SimulatedStore implements RowSource {
         expiryNanosByGroup.put(key, layout.getGroup().name(), expiryNanos);
         events.scheduleAt(expiryNanos, () -> {
             if (expiryNanosByGroup.row(key).remove(layout.getGroup().name(), expiryNanos)) {
-                setLatestWrite(key, createWrite(key, layout.getGroup(), List.of(), Map.of()), true);
+                setLatestWrite(
+                        key,
+                        createWrite(key, layout.getGroup(), List.of(), Map.of()),
+                        layout.getGroup().name());
                 events.scheduleAfterMillis(
                         EXPIRY_REPORT_MILLIS,
                         () -> reportTransition(RowTransition.ofUnspecified(new EntityKey(key.scope, id))));
@@ -237,7 +247,7 @@ final class SimulatedStore implements RowSource {
         Key key = new Key(Scope.CANDIDATE, id);
         expiryNanosByGroup.row(key).clear();
         deletedKeys.add(key);
-        setLatestWrite(key, null, false);
+        setLatestWrite(key, null, null);
         reportTransition(RowTransition.ofUnspecified(new EntityKey(key.scope, id)));
     }
 
@@ -251,7 +261,7 @@ final class SimulatedStore implements RowSource {
             for (long id : List.copyOf(statesByCandidate.keySet())) {
                 Key key = new Key(Scope.CANDIDATE, id);
                 if (!Objects.equals(backup.get(key), latestWrites.get(key))) {
-                    setLatestWrite(key, backup.get(key), false);
+                    setLatestWrite(key, backup.get(key), null);
                 }
             }
             subscribersWithGap.addAll(subscribers);
@@ -260,7 +270,7 @@ final class SimulatedStore implements RowSource {
 
     /** Returns every state that a candidate has had, oldest first. The first is its absence. */
     List<CandidateState> getCandidateStates(long id) {
-        return statesByCandidate.computeIfAbsent(id, _ -> new ArrayList<>(List.of(new CandidateState(0, null, false))));
+        return statesByCandidate.computeIfAbsent(id, _ -> new ArrayList<>(List.of(new CandidateState(0, null, null))));
     }
 
     private void writeGroup(PackedGroup packed, long id, Map<String, FeatureValue> groupValues) {
@@ -270,7 +280,7 @@ final class SimulatedStore implements RowSource {
         Write write = createWrite(key, group, List.of(packed), groupValues);
         expiryNanosByGroup.remove(key, group.name());
         deletedKeys.remove(key);
-        setLatestWrite(key, write, false);
+        setLatestWrite(key, write, null);
         EntityKey entityKey = new EntityKey(key.scope, id);
         reportTransition(
                 previous != null && reportsChangedGroups
@@ -299,7 +309,7 @@ final class SimulatedStore implements RowSource {
         return writes.getLast();
     }
 
-    private void setLatestWrite(Key key, Write write, boolean isExpiry) {
+    private void setLatestWrite(Key key, Write write, String expiredGroup) {
         Write previous = write == null ? latestWrites.remove(key) : latestWrites.put(key, write);
         if (previous != null) {
             replacementNanosByRevision.put(previous.row.getRevision(), events.getNanoTime());
@@ -309,7 +319,7 @@ final class SimulatedStore implements RowSource {
         }
         if (key.scope == Scope.CANDIDATE) {
             getCandidateStates(key.id)
-                    .add(new CandidateState(events.getNanoTime(), write == null ? null : write.row, isExpiry));
+                    .add(new CandidateState(events.getNanoTime(), write == null ? null : write.row, expiredGroup));
         }
     }
 
@@ -345,14 +355,12 @@ final class SimulatedStore implements RowSource {
         return writes.get((int) revision - 1);
     }
 
-    /**
-     * Returns for how long {@code revision} has been outdated in a cached row that has skipped a group's write. That has neither
-     * its values nor its TTL, so the group's expiry outdates only its revision, and counts from the feed's report.
-     */
-    long getSkippingRowStalenessNanos(long id, long revision) {
+    /** Returns for how long {@code revision} of {@code row} has been outdated. A skipped group's expiry counts from the feed's report. */
+    long getRowStalenessNanos(long id, long revision, Row row) {
         long nanos = getStalenessNanos(revision);
         boolean hasExpired = getCandidateStates(id).stream()
-                .anyMatch(state -> state.isExpiry() && events.getNanoTime() - state.startNanos() == nanos);
+                .anyMatch(state ->
+                        state.isExpiryOfSkippedGroup(row) && events.getNanoTime() - state.startNanos() == nanos);
         return hasExpired ? nanos - MILLISECONDS.toNanos(EXPIRY_REPORT_MILLIS) : nanos;
     }
 
