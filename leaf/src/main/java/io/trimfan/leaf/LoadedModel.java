@@ -111,7 +111,7 @@ public final class LoadedModel {
         BatchScorer scorer = createScorer();
         try (ResidentWarmUp resident = new ResidentWarmUp(signature)) {
             return compiledModel.warmUpWordKernels()
-                    && resident.compileKernels(batch -> {
+                    && resident.compileKernels(getOutputCount(), batch -> {
                         float[] scores = new float[getOutputCount() * batch.getRowCount()];
                         scorer.scoreBatch(batch, scores);
                         return scores;

@@ -103,7 +103,7 @@ final class MeasuredVersion {
         plainBatch = new ColumnBatch(signature, signature);
         try (ResidentWarmUp warmUp = new ResidentWarmUp(signature)) {
             checkState(
-                    compiled.warmUp() && compiled.warmUpWordKernels() && warmUp.compileKernels(this::scoreBatch),
+                    compiled.warmUp() && compiled.warmUpWordKernels() && warmUp.compileKernels(1, this::scoreBatch),
                     "the kernels still allocate");
         }
         List<SampleRow> rows = data.generateRows(spec.getFeatures(), firstFrame);

@@ -106,7 +106,7 @@ public final class ResidentWarmUp implements AutoCloseable {
         for (int round = 0; compiled && round < DECODER_ROUND_COUNT; round++) {
             try (ResidentWarmUp warmUp = new ResidentWarmUp(signature)) {
                 ResidentDecoder decoder = new ResidentDecoder(warmUp.memory);
-                compiled = warmUp.compileKernels(ResidentWarmUp::loadColumns);
+                compiled = warmUp.compileKernels(1, ResidentWarmUp::loadColumns);
                 for (int repeat = 0; compiled && repeat < DECODER_REPEAT_COUNT; repeat++) {
                     warmUp.decodeRequests(decoder, ResidentWarmUp::loadColumns);
                     warmUp.decodeMismatches(decoder);
@@ -132,14 +132,15 @@ public final class ResidentWarmUp implements AutoCloseable {
 
     /**
      * Scores the requests until no kernel allocates its vectors, which proves that C2 has compiled all without boxing. If that
-     * is already so, it takes a few milliseconds. {@code scorer} may allocate its result. Call it on a platform thread.
+     * is already so, it takes a few milliseconds. {@code scorer} may allocate its result of {@code outputCount} scores per row.
+     * Call it on a platform thread.
      *
      * @return false after a timeout or an interrupt; scores are then still correct, but 5 to 100 times slower
      */
-    public boolean compileKernels(Function<TiledBatch, float[]> scorer) {
+    public boolean compileKernels(int outputCount, Function<TiledBatch, float[]> scorer) {
         ResidentDecoder decoder = new ResidentDecoder(memory);
-        long maxAllocation =
-                Arrays.stream(ROW_COUNTS).sum() * (long) Float.BYTES + (long) ROW_COUNTS.length * MAX_FRAME_ALLOCATION;
+        long maxAllocation = Arrays.stream(ROW_COUNTS).sum() * (long) outputCount * Float.BYTES
+                + (long) ROW_COUNTS.length * MAX_FRAME_ALLOCATION;
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         // A kernel that deoptimizes at the end of one round allocates in the next.
         for (int passedRoundCount = 0; passedRoundCount < 2; ) {

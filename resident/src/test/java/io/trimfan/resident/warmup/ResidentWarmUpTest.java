@@ -17,13 +17,22 @@ class ResidentWarmUpTest {
     }
 
     @Test
+    void scorerMayAllocateEveryOutput() {
+        try (ResidentWarmUp warmUp =
+                new ResidentWarmUp(Signature.of(List.of(Feature.of("age", Scope.USER, ValueType.INT32))))) {
+            assertThat(warmUp.compileKernels(3, batch -> new float[3 * batch.getRowCount()]))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void detectsScorerThatAllocates() {
         AtomicInteger frameCount = new AtomicInteger();
         try (ResidentWarmUp warmUp =
                 new ResidentWarmUp(Signature.of(List.of(Feature.of("age", Scope.USER, ValueType.INT32))))) {
-            assertThat(warmUp.compileKernels(batch -> new float[batch.getRowCount()]))
+            assertThat(warmUp.compileKernels(1, batch -> new float[batch.getRowCount()]))
                     .isTrue();
-            assertThat(warmUp.compileKernels(batch -> {
+            assertThat(warmUp.compileKernels(1, batch -> {
                         if (frameCount.incrementAndGet() == 100) {
                             Thread.currentThread().interrupt();
                         }
