@@ -1,6 +1,10 @@
 package io.trimfan.model.tree;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.math.IntMath;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts a non-null feature element to the number that tree nodes read, where NaN means missing. Nearly every input
@@ -41,8 +45,29 @@ public sealed interface InputEncoding {
         }
     }
 
-    /** Replaces an integer category with the code that it had in training. Any other value is missing. */
-    record CategoryCodes(ImmutableMap<Long, Integer> codeByCategory) implements InputEncoding {
+    /**
+     * Replaces an integer category with the code that it had in training. Any other value is missing. A map would box each
+     * value, and a leaf's warm-up waits until scoring allocates nothing.
+     */
+    final class CategoryCodes implements InputEncoding {
+        private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
+        // A hash table with linear probing. An empty slot has the code NaN.
+        private final long[] categories;
+        private final double[] codes;
+
+        public CategoryCodes(ImmutableMap<Long, Integer> codeByCategory) {
+            categories = new long[IntMath.ceilingPowerOfTwo(2 * codeByCategory.size() + 1)];
+            codes = new double[categories.length];
+            Arrays.fill(codes, Double.NaN);
+            // Sorted, so that equal maps give equal arrays.
+            ImmutableSortedMap.copyOf(codeByCategory).forEach((category, code) -> {
+                int slot = findSlot(category);
+                categories[slot] = category;
+                codes[slot] = code;
+            });
+        }
+
         @Override
         public double encodeDouble(double value, Precision precision) {
             return value == Math.rint(value) ? encodeLong((long) value, precision) : Double.NaN;
@@ -50,8 +75,28 @@ public sealed interface InputEncoding {
 
         @Override
         public double encodeLong(long value, Precision precision) {
-            Integer code = codeByCategory.get(value);
-            return code == null ? Double.NaN : code;
+            return codes[findSlot(value)];
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof CategoryCodes that
+                    && Arrays.equals(categories, that.categories)
+                    && Arrays.equals(codes, that.codes);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * Arrays.hashCode(categories) + Arrays.hashCode(codes);
+        }
+
+        private int findSlot(long category) {
+            int mask = categories.length - 1;
+            int slot = (int) ((category * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask)) & mask;
+            while (categories[slot] != category && !Double.isNaN(codes[slot])) {
+                slot = (slot + 1) & mask;
+            }
+            return slot;
         }
     }
 

@@ -95,9 +95,7 @@ class CompiledModelTest implements FeatureProviders {
         Input input = Input.of(
                 signature,
                 new RandomValues(seed, mix.nullFraction()).generateRows(signature, rowCount * (seed % 2 == 0 ? 1 : 9)));
-        // CategoryCodes boxes its map key, which would be counted unless C2 has compiled that lookup too.
         RandomModels models = new RandomModels(signature, input.rows(), seed);
-        models.removeCategoryCodeInputs();
         TreeEnsemble ensemble = models.generateEnsemble(false);
 
         assertThat(measureAllocation(CompiledModel.compile(models.generateLinearModel()), input.batch()))

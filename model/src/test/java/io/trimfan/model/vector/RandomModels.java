@@ -66,10 +66,6 @@ final class RandomModels {
                 .collect(toImmutableMap(category -> category, _ -> random.nextInt(128))));
     }
 
-    void removeCategoryCodeInputs() {
-        inputs.removeIf(input -> input.encoding().equals(CATEGORY_CODES));
-    }
-
     /** Restricts ensembles to those that {@link WordTreeScorer} supports. */
     void useOnlyFloat32NumericSplits() {
         precision = Precision.FLOAT32;
