@@ -52,7 +52,7 @@ final class DeadLetterTopic implements AutoCloseable {
                 awaitSend(sendRecord(
                         new ProducerRecord<>(topic, new byte[0]),
                         record,
-                        "the content is too large for this topic; " + reason));
+                        "the content is too large for this topic or for max.request.size; " + reason));
             }
         });
     }

@@ -26,6 +26,9 @@ record KafkaOptions(Properties properties, String groupId, List<String> topics, 
             ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
             // Each batch waits for the store's fsync and for its commit.
             ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "20000",
+            // The producer's whole buffer. Its own default of 1 MiB would drop content that the dead-letter topic
+            // accepts.
+            ProducerConfig.MAX_REQUEST_SIZE_CONFIG, "33554432",
             // The partitions of a killed process wait this long.
             ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "10000");
 

@@ -131,6 +131,21 @@ final class FeatureConsumerTest {
     }
 
     @Test
+    void deadLetterKeepsAValueAboveTheDefaultRequestSize() throws Exception {
+        String largeTopic = topic + "-large";
+        broker.createTopic(largeTopic, 1, Map.of("max.message.bytes", "3000000"));
+        ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(topic, 0, 0, null, new byte[2_000_000]);
+
+        try (DeadLetterTopic deadLetters =
+                new DeadLetterTopic(new KafkaOptions(broker.createProperties(), topic, List.of(topic), largeTopic))) {
+            deadLetters.sendRecords(Map.of(record, "invalid"));
+        }
+
+        assertThat(broker.readRecords(largeTopic, 1).getFirst().serializedValueSize())
+                .isEqualTo(2_000_000);
+    }
+
+    @Test
     void noOffsetIsCommittedWhileTheStoreRefusesWrites() throws Exception {
         CounterStream stream = new CounterStream(20);
         FeatureStore.setFenced(storeUri, Credentials.NONE, true);
