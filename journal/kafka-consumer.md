@@ -17,6 +17,10 @@ One case still depends on the order of arrival: an entity that is deleted, and w
 
 A redelivered deletion removed a group that had been created after it, because that group had no write time. It now gets the deletion's time plus 1 ms.
 
+An independent check found that an expired value returned in a group that had been created again: when its event was redelivered, or when the new TTL was longer or 0. The creation now also drops
+the held updates up to a renewal that had expired by its event time, and gives each dropped feature's cold-start value that update's time plus 1 ms. A write time for the whole group was rejected,
+because a late deletion would then have spared the group.
+
 ## A TTL from the event time
 
 The expiry is one more value for which the newest event wins. The maximum of all expiries was the first idea. But a write replaces the expiry, so a late write would need every renewal that no other dominates.

@@ -24,6 +24,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that create their groups, and TTLs that count from the event time. */
 class RenewalTest {
@@ -89,6 +91,38 @@ class RenewalTest {
         }
     }
 
+    /** The events arrive without delay, at intervals that often exceed their common TTL. */
+    @Property(seed = "1", tries = 3000)
+    void redeliveryChangesNoValueWhileGroupsExpire(@ForAll long seed) {
+        Random random = new Random(seed);
+        entity = StoredEntity.ABSENT;
+        commitMillis = START_MILLIS;
+        long ttlSeconds = random.nextInt(1, 4);
+        List<EntityEvent> events = new ArrayList<>();
+        for (int value = 0; value < 8; value++) {
+            commitMillis += random.nextInt(1, 2500);
+            int kind = random.nextInt(16);
+            EntityUpdate update = createUpdate(commitMillis, random.nextInt(2), value, ttlSeconds, kind >= 7);
+            events.add(
+                    switch (kind) {
+                        case 0 -> new EntityDeletion(1, commitMillis);
+                        case 1, 2 -> createWrite(A, commitMillis, value, ttlSeconds);
+                        case 3, 4 -> new EntityUpdate(1, update.valuesByGroup(), commitMillis);
+                        default -> update;
+                    });
+            applyEvent(events.getLast());
+            commitMillis += random.nextInt(1000);
+            Map<String, FeatureValue> expected = readValues();
+
+            int index = random.nextInt(events.size());
+            applyEvent(events.get(index));
+
+            assertThat(readValues())
+                    .as("the row after %s, and index %d again", events, index)
+                    .isEqualTo(expected);
+        }
+    }
+
     @Test
     void renewalKeepsTheOtherValuesPastTheirOwnExpiry() {
         assertThat(applyEvent(createUpdate(START_MILLIS, LIKES, 7, 1, true)))
@@ -114,6 +148,22 @@ class RenewalTest {
 
         applyEvent(createUpdate(commitMillis, SHARES, 8, 1, true));
         assertCounters(COLD_START_VALUE, 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 60})
+    void expiredValueDoesNotReturnInAGroupThatIsCreatedAgain(long newTtlSeconds) {
+        EntityEvent expired = createUpdate(START_MILLIS, LIKES, 7, 1, true);
+        applyEvent(expired);
+        commitMillis = START_MILLIS + 1000;
+
+        applyEvent(createUpdate(commitMillis, SHARES, 8, newTtlSeconds, true));
+        assertCounters(COLD_START_VALUE, 8);
+        assertThat(applyEvent(expired)).isEqualTo(ChangeOutcome.STALE_EVENT);
+        assertCounters(COLD_START_VALUE, 8);
+
+        applyEvent(createUpdate(START_MILLIS + 999, LIKES, 9, 1, true));
+        assertCounters(9, 8);
     }
 
     @Test

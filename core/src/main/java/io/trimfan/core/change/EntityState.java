@@ -213,6 +213,9 @@ final class EntityState {
                 continue;
             }
             long ownExpiryMillis = computeExpiryMillis(ttlStartMillis, ttl.getValue());
+            long expiredMillis = Math.max(
+                    ttl.getValue() == 0 ? 0 : Math.max(0, ttlStartMillis - ttl.getValue()),
+                    ExpiryRenewals.findExpiredEventMillis(metadata, groupName, ttlStartMillis));
             long expiryMillis = eventMillis == NO_TIME
                     ? ownExpiryMillis
                     : ExpiryRenewals.recordUpdate(metadata, groupName, eventMillis, ownExpiryMillis);
@@ -222,7 +225,7 @@ final class EntityState {
                 if (group.layout().equals(ttl.getKey())
                         && !groupsByName.containsKey(groupName)
                         && Math.min(ownExpiryMillis, expiryMillis) > commitMillis) {
-                    createGroup(group, ttl.getValue() == 0 ? 0 : Math.max(0, ttlStartMillis - ttl.getValue()));
+                    createGroup(group, expiredMillis);
                     changed = true;
                 }
             }
@@ -260,11 +263,17 @@ final class EntityState {
     private void createGroup(PackedGroup group, long expiredMillis) {
         String groupName = getName(group.layout());
         groupsByName.put(groupName, group);
+        GroupTimes times = metadata.getTimes(groupName);
         if (metadata.deletionMillis != NO_TIME) {
             // A redelivery of the last deletion must not remove it.
-            GroupTimes times = metadata.getTimes(groupName);
             times.writeMillis = Math.max(times.writeMillis, metadata.deletionMillis + 1);
         }
+        // A cold-start value is newer than the expired update that it replaces, so a redelivery of that is stale.
+        heldUpdates.findEventMillisByFeature(group.layout(), expiredMillis).forEach((featureName, updateMillis) -> {
+            if (updateMillis >= times.writeMillis) {
+                times.updateMillisByFeature.put(featureName, updateMillis + 1);
+            }
+        });
         heldUpdates.recordWrite(groupName, expiredMillis);
         var _ = applyHeldUpdates();
     }

@@ -35,6 +35,14 @@ final class ExpiryRenewals {
         return expiryMillis;
     }
 
+    /** Returns the event time of the newest renewal if it has expired by {@code timeMillis}, or else {@link EntityMetadata#NO_TIME}. */
+    static long findExpiredEventMillis(EntityMetadata metadata, String groupName, long timeMillis) {
+        GroupTimes renewal = metadata.timesByGroup.get(RECORD_PREFIX + groupName);
+        return renewal != null && readExpiryMillis(renewal) <= timeMillis
+                ? renewal.writeMillis
+                : EntityMetadata.NO_TIME;
+    }
+
     private static long readExpiryMillis(GroupTimes renewal) {
         return HexFormat.fromHexDigitsToLong(
                 renewal.updateMillisByFeature.keySet().iterator().next());

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,6 +153,21 @@ final class HeldUpdates {
                 update.missingGroups.remove(groupName);
             }
         }
+    }
+
+    /** Returns the time of the newest update of each of {@code layout}'s features, among those up to {@code maxEventMillis}. */
+    Map<String, Long> findEventMillisByFeature(GroupLayout layout, long maxEventMillis) {
+        Map<String, Long> millisByFeature = new HashMap<>();
+        for (Update update : updates) {
+            for (FeatureKey key : update.assignments.keySet()) {
+                if (update.eventMillis <= maxEventMillis
+                        && key.layoutId == layout.getNullableForm().getId()) {
+                    millisByFeature.merge(
+                            layout.getFeatures().get(key.featureIndex).name(), update.eventMillis, Math::max);
+                }
+            }
+        }
+        return millisByFeature;
     }
 
     /** Drops the earlier values of a feature that another update has set. */
