@@ -21,7 +21,7 @@ record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEnd
 
     /** The age at which a row is no longer used. The promised bound is 30 s. */
     static final long MAX_AGE_NANOS = SECONDS.toNanos(29);
-    /** The age at which a row that has changed is used only if its fetch fails. The promised bound is 2 s. */
+    /** The age at which a row that has changed is used only during a fault of the store. The promised bound is 2 s. */
     static final long MAX_CHANGED_AGE_NANOS = MILLISECONDS.toNanos(1800);
     /** How long the absence of an entity or group is believed, so that new posts and backfills show up promptly. */
     static final long MAX_ABSENCE_AGE_NANOS = SECONDS.toNanos(1);

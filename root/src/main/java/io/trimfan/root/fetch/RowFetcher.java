@@ -24,6 +24,7 @@ final class RowFetcher {
 
     private final RowSource source;
     private final LongSupplier clock;
+    private final FetchHealth health;
     private final Counter fetchedRows;
     private final Counter fetchFailures;
     private final RateLimiter warnings = RateLimiter.create(0.2);
@@ -31,6 +32,7 @@ final class RowFetcher {
     RowFetcher(RowSource source, LongSupplier clock, MeterRegistry registry) {
         this.source = source;
         this.clock = clock;
+        health = new FetchHealth(clock.getAsLong());
         fetchedRows = registry.counter("trimfan.root.fetch.rows");
         fetchFailures = registry.counter("trimfan.root.fetch.failures");
     }
@@ -42,9 +44,19 @@ final class RowFetcher {
         return StoreFutures.combineAll(source
                 .startFetch(rows.stream().map(row -> row.key).toList())
                 .stream()
-                .map(part -> part.result()
-                        .whenComplete((reads, failure) -> completeRows(
-                                part.indexes().stream().map(rows::get).toList(), reads, failure))));
+                .map(part -> {
+                    FetchHealth.Fetch fetch = health.startFetch(clock.getAsLong());
+                    return part.result().whenComplete((reads, failure) -> {
+                        boolean failed = failure != null || reads.stream().anyMatch(read -> read.failure() != null);
+                        health.finishFetch(fetch, failed, clock.getAsLong());
+                        completeRows(part.indexes().stream().map(rows::get).toList(), reads, failure);
+                    });
+                }));
+    }
+
+    /** See {@link FetchHealth#hasFault}. */
+    boolean hasFault() {
+        return health.hasFault(clock.getAsLong());
     }
 
     boolean hasHiddenValues(Row row) {

@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one request and scope, some of which may still be on their way. Not thread-safe. */
 public final class RowLookup {
-    private record Miss(int index, PendingRow row, boolean optional) {}
+    private record Miss(int index, PendingRow row, BooleanSupplier allowsCachedRow) {}
 
     private final long[] ids;
     private final RequiredGroups groups;
@@ -39,12 +40,12 @@ public final class RowLookup {
     }
 
     void addMiss(int index, PendingRow row) {
-        misses.add(new Miss(index, row, false));
+        misses.add(new Miss(index, row, () -> false));
     }
 
-    /** Adds a miss for which the cached row stands in if the fetch fails. */
-    void addOptionalMiss(int index, PendingRow row) {
-        misses.add(new Miss(index, row, true));
+    /** Adds a miss for which the cached row stands in, if the fetch gives none and {@code allowsCachedRow} holds by then. */
+    void addOptionalMiss(int index, PendingRow row, BooleanSupplier allowsCachedRow) {
+        misses.add(new Miss(index, row, allowsCachedRow));
     }
 
     int getMissCount() {
@@ -90,7 +91,7 @@ public final class RowLookup {
                         && !entry.hasGroups(miss.row.key.scope(), groups)) {
                     failedIndexes.set(miss.index);
                 }
-            } else if (!miss.optional) {
+            } else if (!miss.allowsCachedRow.getAsBoolean()) {
                 failedIndexes.set(miss.index);
             }
         }

@@ -91,8 +91,11 @@ final class ScopeCache {
                     || (complete && needsStaleGroups)
                     || (!complete && !groups.isRecent(entry.currentNanos(), nowNanos))) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
-            } else if (entry.isOverdue(nowNanos) || needsStaleGroups) {
-                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
+            } else if (entry.isOverdue(nowNanos)) {
+                // Without a fault, a change must be used within 2 s, even if that costs the candidate its score.
+                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch), fetcher::hasFault);
+            } else if (needsStaleGroups) {
+                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch), () -> true);
             } else if (entry.state() == State.CHANGED) {
                 refreshQueue.addUsedRow(id);
             } else if (entry.isNearExpiry(id, nowNanos)) {

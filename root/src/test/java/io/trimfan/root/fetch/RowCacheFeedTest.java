@@ -1,4 +1,5 @@
 package io.trimfan.root.fetch;
+import java.io.IOException;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,10 +117,24 @@ class RowCacheFeedTest {
         loadRows(1000, 1);
         reportChanges(1100, 1);
 
-        FetchedRows early = lookUpRows(29_999, 1).collectRows();
+        RowLookup lookup = lookUpRows(29_999, 1);
+        fetches.forEach(fetch -> fetch.result().completeExceptionally(new IOException("the store is down")));
+        FetchedRows early = lookup.collectRows();
         assertThat(early.getRevision(0)).isEqualTo(7);
         assertThat(early.failedIndexes().isEmpty()).isTrue();
         assertThat(lookUpRows(30_000, 1).collectRows().failedIndexes().get(0)).isTrue();
+    }
+
+    @Test
+    void changedRowStandsInForALateFetchOnlyAfterHalfASecond() {
+        loadRows(1000, 1);
+        reportChanges(1100, 1);
+        RowLookup first = lookUpRows(20_000, 1);
+
+        scheduler.advanceToMillis(20_070);
+        assertThat(first.collectRows().failedIndexes().get(0)).isTrue();
+        assertThat(lookUpRows(20_499, 1).collectRows().failedIndexes().get(0)).isTrue();
+        assertThat(lookUpRows(20_500, 1).collectRows().getRevision(0)).isEqualTo(7);
     }
 
     @Test
