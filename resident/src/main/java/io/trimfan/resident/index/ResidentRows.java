@@ -89,6 +89,14 @@ public final class ResidentRows {
         return all.build();
     }
 
+    /** Whether every resident row of {@code other}, which is empty or of the same request, is resident here too. */
+    public boolean containsRows(ResidentRows other) {
+        return equals(other)
+                || IntStream.range(0, other.ordinals.length)
+                        .filter(other::isResident)
+                        .allMatch(this::isResident);
+    }
+
     /** Returns the rows whose ordinals pass {@code filter}: this instance if all do. */
     public ResidentRows retainRows(IntPredicate filter) {
         int[] retained = ordinals.clone();

@@ -262,7 +262,7 @@ final class PartitionCall implements Attempt.Listener {
         if (kind == AttemptKind.HEDGE && isLargerThanPendingFrame(form, rows)) {
             return;
         }
-        if (needsUnfetchedValues(connection, version.signature(), form)) {
+        if (needsUnfetchedValues(rows, version.signature(), form)) {
             handleLackOfValues(form);
             return;
         }
@@ -305,10 +305,9 @@ final class PartitionCall implements Attempt.Listener {
                         || rows.getResidentCount() < pending.getRows().getResidentCount());
     }
 
-    private boolean needsUnfetchedValues(LeafConnection connection, Signature signature, FrameForm form) {
-        ResidentRows unfetched = context.input().unfetched();
+    private boolean needsUnfetchedValues(ResidentRows namedRows, Signature signature, FrameForm form) {
         return form == FrameForm.RESIDENT
-                ? !connection.retainHeldRows(unfetched).equals(unfetched)
+                ? !namedRows.containsRows(context.input().unfetched())
                 : !context.input().hasFetchedValues() && context.payloads().lacksValues(signature, form);
     }
 
