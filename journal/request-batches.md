@@ -31,7 +31,18 @@ One root and 14 leaves on 5 cores of a busy machine, 300,000 posts, 250 requests
 Half of the gain is in user space, although no work is shared there: code and tables are still in the caches for the second frame.
 
 On [separate machines](quarter-with-batches.md), a leaf's process fell from 320 to 193 µs per frame, and the machines' CPU time from 30 to 23 ms per request at 7,500/s. Those clusters also differ
-in their hosts, and in the root's index.
+in their hosts, and in the root's index. One pair on one cluster, at 7,500/s, isolates the batches, although the run without them had newer roots and 3 points more stolen time:
+
+| | without | with |
+| --- | ---: | ---: |
+| Complete | 94.6% | 99.70% |
+| p50 / p99, ms | 43 / 154 | 34 / 98 |
+| Root process, ms; leaf per frame, µs | 3.15; 253 | 2.44; 185 |
+| Machine CPU per request, ms | 29.0 | 22.0 |
+
+**On an idle machine they cost latency, and gain little.** On the slice, commit e0c8c432 had a p50 of 17 to 18 ms and a p99 of 29 to 31, against 5 and 16 before batches, and 10 and 23 for 6331c605. Its
+serving processes took 9.51, 8.40 and 9.30 ms per request, alternating with 17.25, 14.90 and 15.05 for 6331c605. That is a ratio of 0.62, against 0.65 before, where the aim is 0.4. Roots took 2.05 ms (0.33 of the old),
+leaves 5.1, the store 1.2 and the publishers 0.85. The leaves' 365 µs per frame are twice the quarter's, at a fifth of its rate per leaf. Fixed costs per process, such as the rollouts' loads and compilation, probably explain that; it was not profiled.
 
 ## A leaf's threads
 
