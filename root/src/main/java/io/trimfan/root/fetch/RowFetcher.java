@@ -47,8 +47,7 @@ final class RowFetcher {
                 .map(part -> {
                     FetchHealth.Fetch fetch = health.startFetch(clock.getAsLong());
                     return part.result().whenComplete((reads, failure) -> {
-                        boolean failed = failure != null || reads.stream().anyMatch(read -> read.failure() != null);
-                        health.finishFetch(fetch, failed, clock.getAsLong());
+                        health.finishFetch(fetch, failure != null, clock.getAsLong());
                         completeRows(part.indexes().stream().map(rows::get).toList(), reads, failure);
                     });
                 }));

@@ -15,16 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one request and scope, some of which may still be on their way. Not thread-safe. */
 public final class RowLookup {
-    private record Miss(int index, PendingRow row, BooleanSupplier allowsCachedRow) {}
+    private record Miss(int index, PendingRow row, boolean optional) {}
 
     private final long[] ids;
     private final RequiredGroups groups;
     private final long startNanos;
     private final @Nullable Row[] rows;
     private final BitSet deletedIndexes = new BitSet(0);
+    private final BitSet overdueIndexes = new BitSet(0);
+    private final BooleanSupplier hasStoreFault;
     private final List<Miss> misses = new ArrayList<>();
 
-    RowLookup(long[] ids, RequiredGroups groups, long startNanos) {
+    RowLookup(long[] ids, RequiredGroups groups, BooleanSupplier hasStoreFault, long startNanos) {
+        this.hasStoreFault = hasStoreFault;
         this.groups = groups;
         this.ids = ids;
         this.startNanos = startNanos;
@@ -39,13 +42,18 @@ public final class RowLookup {
         deletedIndexes.set(index);
     }
 
-    void addMiss(int index, PendingRow row) {
-        misses.add(new Miss(index, row, () -> false));
+    /** Marks a cached row whose change must have been used by now. It is dropped unless the store has a fault. */
+    void markOverdue(int index) {
+        overdueIndexes.set(index);
     }
 
-    /** Adds a miss for which the cached row stands in, if the fetch gives none and {@code allowsCachedRow} holds by then. */
-    void addOptionalMiss(int index, PendingRow row, BooleanSupplier allowsCachedRow) {
-        misses.add(new Miss(index, row, allowsCachedRow));
+    void addMiss(int index, PendingRow row) {
+        misses.add(new Miss(index, row, false));
+    }
+
+    /** Adds a miss for which the cached row stands in if the fetch fails. */
+    void addOptionalMiss(int index, PendingRow row) {
+        misses.add(new Miss(index, row, true));
     }
 
     int getMissCount() {
@@ -91,7 +99,10 @@ public final class RowLookup {
                         && !entry.hasGroups(miss.row.key.scope(), groups)) {
                     failedIndexes.set(miss.index);
                 }
-            } else if (!miss.allowsCachedRow.getAsBoolean()) {
+            } else if (overdueIndexes.get(miss.index) && !hasStoreFault.getAsBoolean()) {
+                rows[miss.index] = null;
+                failedIndexes.set(miss.index);
+            } else if (!miss.optional) {
                 failedIndexes.set(miss.index);
             }
         }

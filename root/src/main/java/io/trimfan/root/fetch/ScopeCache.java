@@ -50,7 +50,7 @@ final class ScopeCache {
         if (!requiredGroups.equals(latestRequiredGroups)) {
             latestRequiredGroups = requiredGroups;
         }
-        RowLookup lookup = new RowLookup(ids, groups, nowNanos);
+        RowLookup lookup = new RowLookup(ids, groups, fetcher::hasFault, nowNanos);
         @Nullable CacheEntry[] entries = table.findEntries(ids, coverage, nowNanos);
         Row completeRow = null;
         Row resolvedRow = null;
@@ -66,6 +66,9 @@ final class ScopeCache {
             // fails.
             Row row = entry.row();
             lookup.setCachedRow(index, row);
+            if (entry.isOverdue(nowNanos)) {
+                lookup.markOverdue(index);
+            }
             if (entry.isDeleted()) {
                 lookup.setCachedDeletion(index);
             }
@@ -91,11 +94,8 @@ final class ScopeCache {
                     || (complete && needsStaleGroups)
                     || (!complete && !groups.isRecent(entry.currentNanos(), nowNanos))) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
-            } else if (entry.isOverdue(nowNanos)) {
-                // Without a fault, a change must be used within 2 s, even if that costs the candidate its score.
-                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch), fetcher::hasFault);
-            } else if (needsStaleGroups) {
-                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch), () -> true);
+            } else if (entry.isOverdue(nowNanos) || needsStaleGroups) {
+                lookup.addOptionalMiss(index, loader.requestRow(id, groups, nowNanos, batch));
             } else if (entry.state() == State.CHANGED) {
                 refreshQueue.addUsedRow(id);
             } else if (entry.isNearExpiry(id, nowNanos)) {

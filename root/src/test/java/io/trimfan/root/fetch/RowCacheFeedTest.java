@@ -132,9 +132,14 @@ class RowCacheFeedTest {
         RowLookup first = lookUpRows(20_000, 1);
 
         scheduler.advanceToMillis(20_070);
-        assertThat(first.collectRows().failedIndexes().get(0)).isTrue();
-        assertThat(lookUpRows(20_499, 1).collectRows().failedIndexes().get(0)).isTrue();
-        assertThat(lookUpRows(20_500, 1).collectRows().getRevision(0)).isEqualTo(7);
+        for (FetchedRows rows :
+                List.of(first.collectRows(), lookUpRows(20_499, 1).collectRows())) {
+            assertThat(rows.failedIndexes().get(0)).isTrue();
+            assertThat(rows.rows()[0]).isNull();
+        }
+        FetchedRows late = lookUpRows(20_500, 1).collectRows();
+        assertThat(late.getRevision(0)).isEqualTo(7);
+        assertThat(late.failedIndexes().isEmpty()).isTrue();
     }
 
     @Test
