@@ -102,3 +102,8 @@ fits a cached row that stands in for a fetch that has timed out, but the rows we
 - A shrink evicted one row for each that it moved, so it advanced by the spare ordinals every 3 s, and under writes took over 15 s for a set of 4,000 rows. It now evicts first for all rows that wait, and stops moving after 12 s.
 - A table that had just been created counted as held, so a version that was far too large shrank the set to a quarter before it was refused.
 - Hiding a limit that the table had not reached saved a few status frames, but left a leaf with an oversized table in one schedule of random faults.
+
+## At the slice's size
+
+`half-resident.json` passed on 32 cores, in one run of commit b91ff204: all 90,086 responses were complete through its canary, popularity shift and publisher failure, with no wrong or stale row. A request
+took 8.8 ms of serving CPU time (roots 3.1, leaves 3.4, store 1.7, publishers 0.5) and 0.75 MB, and the store served 0.085 rows per candidate. It has one rollout where the slice has 14, so the two do not compare.
