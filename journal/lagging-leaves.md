@@ -55,7 +55,10 @@ By estimate, a leaf of the main job that has been idle for a minute catches up w
 ## What remains: the reload takes the cores that plain frames need
 
 With 1.2 million posts, 8 leaves and 280 requests/s on 5 cores, 3.1 GB of tables loaded again within 12 s of the first publisher's return. That saturated the cores, and only 97.8% of the requests outside the
-outage were complete. So `publisher-faults.json` will probably still fail on one machine, in those seconds.
+outage were complete.
+
+`publisher-faults.json` still fails at full length, on 32 cores with commit aba18c88: 99.68% complete outside outages, against 99.62% before. Its worst 10 s rose from 20.6% to 91.5%, and resident replies from 56% to 84%. No score
+was wrong, and no row over 29 s old. The pause, the isolation and the delay lost nothing. The first kill and the second after it lost 128 responses (not traced), the indexes' expiry 1,111, and the reload 784.
 
 **Niceness 10 for the publishers and the leaves' stream threads** made that run 100% complete, and was rejected all the same. In a run with 15,000 updates/s whose cores a build saturated,
 the stream starved: rows were 15 s old, and the leaves' lag made the frames 0.85 times the required bytes. That run had no control. A thread cannot regain its priority without `CAP_SYS_NICE`, so only threads that do nothing but loads may
