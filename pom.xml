@@ -8,6 +8,7 @@
   <description>A root-leaf scoring service that sends each leaf only the features its model reads.</description>
 
   <modules>
+    <module>balance</module>
     <module>core</module>
     <module>resident</module>
     <module>model</module>

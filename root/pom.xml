@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.trimfan</groupId>
+      <artifactId>trimfan-balance</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.trimfan</groupId>
       <artifactId>trimfan-stream</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -24,13 +24,14 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             core           | core
             api            | api
-            client         | api
+            balance        | balance
+            client         | api balance
             resident       | core
             stream         | core node transport resident
             publisher      | core node registry transport store resident stream
             model          | core
             node           | core
-            store          | core node transport
+            store          | balance core node transport
             kafka          | core node registry store root cli
             ingest         | core node store
             storeserver    | core node transport store
@@ -39,7 +40,7 @@ class ArchitectureTest {
             registryserver | core node registry
             launcher       | core node registry store ingest
             leaf           | core node registry transport model resident stream
-            root           | core node registry transport store api resident stream
+            root           | balance core node registry transport store api resident stream
             bench          | core node registry store api client model launcher
             """)
     void moduleUsesOnlyItsAllowedDependencies(String module, String allowedModules) {
