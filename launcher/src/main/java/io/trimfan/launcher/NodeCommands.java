@@ -190,6 +190,7 @@ final class NodeCommands {
                 .collect(joining(","));
         Arguments arguments = new Arguments()
                 .add("--id", members.indexOf(node) + 1)
+                .add("--zone", spec.findZone(node))
                 .add("--data-directory", layout.getDirectory().getDataDirectory(node))
                 .add("--members", memberList);
         return createJavaCommand(

@@ -225,7 +225,7 @@ public final class LeafServer implements AutoCloseable {
                 rootWait = new RootWait(roots, registry::listRootIds, RootWait.TIMEOUT);
             }
             logger.info("{}", current);
-            registry.registerLeaf(current);
+            registry.registerLeaf(current, node.zone());
             publishedRecord = current;
         }
     }

@@ -31,6 +31,7 @@ import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +64,10 @@ public final class RegistryServer implements AutoCloseable {
         StatusExchange statusExchange = new StatusExchange(options);
         peer = new GatedQuorumPeer(options, statusExchange, override);
         adminServer = AdminServer.start(
-                options.host(), options.getMember(options.id()).adminPort(), createMetrics(peer), this::isReady);
+                options.host(),
+                options.getMember(options.id()).adminPort(),
+                createMetrics(peer, options.zone()),
+                this::isReady);
 
         // As it starts, ZooKeeper replaces the process's handler with one that only logs.
         Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
@@ -234,8 +238,13 @@ public final class RegistryServer implements AutoCloseable {
                 cause.getMessage()));
     }
 
-    private static PrometheusMeterRegistry createMetrics(GatedQuorumPeer peer) {
+    private static PrometheusMeterRegistry createMetrics(GatedQuorumPeer peer, @Nullable String zone) {
         PrometheusMeterRegistry metrics = Metrics.createRegistry();
+        if (zone != null) {
+            Gauge.builder("trimfan.registry.zone.members", () -> 1)
+                    .tag("zone", zone)
+                    .register(metrics);
+        }
         Gauge.builder("trimfan.registry.serving", () -> peer.isServing() ? 1 : 0)
                 .register(metrics);
         Gauge.builder("trimfan.registry.leader", () -> peer.getPeerState() == QuorumPeer.ServerState.LEADING ? 1 : 0)

@@ -58,6 +58,23 @@ class NodeRegistrationTest {
     }
 
     @Test
+    void zoneFollowsTheLatestProcessOfALeaf() {
+        for (String zone : Arrays.asList("a", "b", null, "c")) {
+            RegistryClient leaf = REGISTRY.connectClient();
+            leaf.registerLeaf(LEAF, zone);
+            await().until(() -> admin.listLeaves()
+                    .equals(List.of(new RegisteredLeaf(LEAF.toEndpoint().withZone(zone), LEAF))));
+            leaf.getSession().close();
+        }
+        await().until(() -> !admin.listLeaves().getFirst().isOnline());
+
+        admin.deregisterLeaves(List.of(LEAF.leafId()));
+
+        List<String> names = client.getSession().runOperation(znodes -> znodes.listChildren(RegistryPaths.ENDPOINTS));
+        assertThat(names).isEmpty();
+    }
+
+    @Test
     void leafRegistersAgainAfterDelayedRegistrationOfPredecessor() {
         registerLeaf(REGISTRY.connectClient());
         RegistryClient predecessor = REGISTRY.connectClient();

@@ -169,6 +169,7 @@ public final class TestRegistry implements BeforeAllCallback, AfterEachCallback,
                 new MemberAddress("127.0.0.1", reservePortUntilExit(), reservePortUntilExit(), reservePortUntilExit());
         options = new RegistryOptions(
                 1,
+                null,
                 Files.createTempDirectory("registry"),
                 "127.0.0.1",
                 reservePortUntilExit(),

@@ -21,7 +21,7 @@ class RegistryServerTest {
         MemberAddress member =
                 new MemberAddress("127.0.0.1", reservePortUntilExit(), reservePortUntilExit(), reservePortUntilExit());
         RegistryOptions options = new RegistryOptions(
-                1, directory, "127.0.0.1", reservePortUntilExit(), List.of(member), Credentials.NONE);
+                1, null, directory, "127.0.0.1", reservePortUntilExit(), List.of(member), Credentials.NONE);
         new CreationRequest(directory).createFile();
         try (RegistryServer server = RegistryServer.start(options)) {
             await().atMost(Duration.ofSeconds(60)).until(server::isReady);

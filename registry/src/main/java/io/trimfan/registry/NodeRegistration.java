@@ -75,7 +75,8 @@ final class NodeRegistration implements AutoCloseable {
             return false;
         }
         LeafEndpoint endpoint = entry.endpoint();
-        boolean lacksEndpoint = endpoint != null && watched.findStat(RegistryPaths.toEndpointPath(endpoint)) == null;
+        List<String> endpointPaths = endpoint == null ? List.of() : RegistryPaths.toEndpointPaths(endpoint);
+        boolean lacksEndpoint = endpointPaths.stream().anyMatch(path -> watched.findStat(path) == null);
         byte[] data = RecordCodec.encodeRecord(entry.record());
         if (isOwner && !lacksEndpoint && Arrays.equals(data, znodes.findData(entry.path()))) {
             return false;
@@ -86,17 +87,18 @@ final class NodeRegistration implements AutoCloseable {
             operations.add(Op.delete(entry.path(), Znodes.ANY_VERSION));
         }
         operations.add(znodes.prepareCreate(entry.path(), data, CreateMode.EPHEMERAL));
-        if (endpoint != null && lacksEndpoint) {
-            for (LeafEndpoint other : Registrations.listEndpoints(znodes)) {
-                if (other.leafId().equals(endpoint.leafId())) {
-                    operations.add(prepareDeletion(other));
-                }
-            }
-            operations.add(
-                    znodes.prepareCreate(RegistryPaths.toEndpointPath(endpoint), new byte[0], CreateMode.PERSISTENT));
-        } else if (endpoint != null) {
-            // 'admin deregister-leaf' or a predecessor may be deleting it.
-            operations.add(Op.check(RegistryPaths.toEndpointPath(endpoint), Znodes.ANY_VERSION));
+        if (endpoint != null) {
+            List<String> storedPaths = isOwner && !lacksEndpoint
+                    ? endpointPaths
+                    : Registrations.listEndpointPaths(znodes, endpoint.leafId());
+            storedPaths.stream()
+                    .filter(path -> !endpointPaths.contains(path))
+                    .forEach(path -> operations.add(Op.delete(path, Znodes.ANY_VERSION)));
+            // The check fails if 'admin deregister-leaf' or a predecessor is deleting the znode.
+            endpointPaths.forEach(path -> operations.add(
+                    storedPaths.contains(path)
+                            ? Op.check(path, Znodes.ANY_VERSION)
+                            : znodes.prepareCreate(path, new byte[0], CreateMode.PERSISTENT)));
         }
         znodes.applyOperations(operations);
         ownerSessionId = znodes.getSessionId();
@@ -115,12 +117,13 @@ final class NodeRegistration implements AutoCloseable {
         try {
             session.runOperation(znodes -> {
                 znodes.syncWithLeader();
-                if (znodes.findStat(RegistryPaths.toEndpointPath(endpoint)) == null) {
+                if (RegistryPaths.toEndpointPaths(endpoint).stream().anyMatch(path -> znodes.findStat(path) == null)) {
                     return false;
                 }
                 if (znodes.isOwnedBySession(entry.path())) {
-                    znodes.applyOperations(
-                            List.of(Op.delete(entry.path(), Znodes.ANY_VERSION), prepareDeletion(endpoint)));
+                    List<Op> operations = new ArrayList<>(Registrations.prepareEndpointDeletion(endpoint));
+                    operations.addFirst(Op.delete(entry.path(), Znodes.ANY_VERSION));
+                    znodes.applyOperations(operations);
                 } else if (znodes.findStat(entry.path()) == null) {
                     znodes.applyOperations(Registrations.prepareOfflineDeletion(znodes, endpoint));
                 }
@@ -130,9 +133,5 @@ final class NodeRegistration implements AutoCloseable {
             LoggerFactory.getLogger(NodeRegistration.class)
                     .warn("Leaf {} stays registered as offline: {}", endpoint.leafId(), e.getMessage());
         }
-    }
-
-    private static Op prepareDeletion(LeafEndpoint endpoint) {
-        return Op.delete(RegistryPaths.toEndpointPath(endpoint), Znodes.ANY_VERSION);
     }
 }

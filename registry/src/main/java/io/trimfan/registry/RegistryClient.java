@@ -100,8 +100,14 @@ public final class RegistryClient implements AutoCloseable {
     }
 
     /** Registers this process as a leaf, or updates its record. Never blocks. */
+    public void registerLeaf(LeafRecord leaf, @Nullable String zone) {
+        registration.updateRecord(
+                RegistryPaths.toLeafPath(leaf.leafId()), leaf, leaf.toEndpoint().withZone(zone));
+    }
+
+    /** Registers a leaf without a zone. */
     public void registerLeaf(LeafRecord leaf) {
-        registration.updateRecord(RegistryPaths.toLeafPath(leaf.leafId()), leaf, leaf.toEndpoint());
+        registerLeaf(leaf, null);
     }
 
     /** Registers this process as a root. Never blocks. */

@@ -1,5 +1,6 @@
 package io.trimfan.cli.registry;
 
+import io.trimfan.cli.option.ZoneOption;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.OldGenerationCollector;
 import io.trimfan.registryserver.MemberAddress;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code trimfan registry}. It needs no drain: a change is on disk before it is acknowledged. */
@@ -54,13 +56,16 @@ public final class RegistryCommand implements Callable<Integer> {
             description = "Credentials with the admin and node tokens. Required beyond loopback.")
     private @Nullable Path credentialsFile;
 
+    @Mixin
+    private ZoneOption zone;
+
     @Override
     public Integer call() throws IOException {
         List<MemberAddress> addresses =
                 members.stream().map(MemberAddress::parse).toList();
         OldGenerationCollector.startThread(System::gc);
         RegistryServer.start(new RegistryOptions(
-                        id, dataDirectory, host, port, addresses, Credentials.load(credentialsFile)))
+                        id, zone.findZone(), dataDirectory, host, port, addresses, Credentials.load(credentialsFile)))
                 .awaitTermination();
         return 0;
     }

@@ -1,18 +1,21 @@
 package io.trimfan.core.deployment;
 
+import static com.google.common.base.Strings.nullToEmpty;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -68,23 +71,35 @@ public record Canary(
                 Hashing.sha256().hashString(model + ":" + userId, UTF_8).asBytes());
     }
 
+    public static Canary selectLeaves(String version, double percent, List<LeafEndpoint> leaves) {
+        return selectLeaves(version, percent, leaves, (_, _) -> 0);
+    }
+
     /**
      * Selects {@code percent} of {@code leaves}, and at least one. No partition gets a second canary leaf before every
-     * partition has one, which leaves each a stable replica for as long as possible.
-     *
-     * @param leaves the model's leaves, most preferred first
+     * partition has one, which leaves each a stable replica for as long as possible. Among the leaves that {@code preference}
+     * ranks first, it takes one in the zone with the fewest so far, since roots prefer their own zone.
      */
-    public static Canary selectLeaves(String version, double percent, List<LeafEndpoint> leaves) {
-        Map<String, Integer> countByPartition = new HashMap<>();
-        Map<String, Integer> rankInPartition = new HashMap<>();
-        for (LeafEndpoint leaf : leaves) {
-            rankInPartition.put(leaf.leafId(), countByPartition.merge(leaf.partition(), 1, Integer::sum));
+    public static Canary selectLeaves(
+            String version, double percent, List<LeafEndpoint> leaves, Comparator<LeafEndpoint> preference) {
+        Multiset<String> partitions = HashMultiset.create();
+        Multiset<String> zones = HashMultiset.create();
+        Multiset<String> partitionZones = HashMultiset.create();
+        Comparator<LeafEndpoint> order = Comparator.comparingInt(
+                        (LeafEndpoint leaf) -> partitions.count(leaf.partition()))
+                .thenComparing(preference)
+                .thenComparingInt(leaf -> partitionZones.count(leaf.partition() + "@" + leaf.zone()))
+                .thenComparingInt(leaf -> zones.count(nullToEmpty(leaf.zone())));
+        List<LeafEndpoint> remaining = new ArrayList<>(leaves);
+        List<String> leafIds = new ArrayList<>();
+        while (!remaining.isEmpty() && leafIds.size() < Math.max(1, Math.round(leaves.size() * percent / 100))) {
+            LeafEndpoint leaf = Collections.min(remaining, order);
+            remaining.remove(leaf);
+            leafIds.add(leaf.leafId());
+            partitions.add(leaf.partition());
+            partitionZones.add(leaf.partition() + "@" + leaf.zone());
+            zones.add(nullToEmpty(leaf.zone()));
         }
-        List<String> leafIds = leaves.stream()
-                .map(LeafEndpoint::leafId)
-                .sorted(Comparator.comparingInt(leafId -> rankInPartition.getOrDefault(leafId, 0)))
-                .limit(Math.max(1, Math.round(leaves.size() * percent / 100)))
-                .toList();
         return new Canary(version, percent, leafIds);
     }
 

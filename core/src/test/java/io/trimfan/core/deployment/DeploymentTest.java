@@ -112,6 +112,22 @@ class DeploymentTest {
         assertThat(Canary.selectLeaves("2", percent + 1, leaves).leafIds()).containsAll(canary.leafIds());
     }
 
+    @Property(seed = "3", tries = 100)
+    void canaryLeavesAreSpreadAcrossZones(
+            @ForAll @IntRange(min = 1, max = 6) int partitionCount, @ForAll @IntRange(min = 1, max = 99) int percent) {
+        List<LeafEndpoint> leaves = IntStream.range(0, partitionCount * 6)
+                .mapToObj(
+                        index -> new LeafEndpoint("leaf" + index, "p" + index / 6, "127.0.0.1:1", "z" + index / 2 % 3))
+                .toList();
+        Canary canary = Canary.selectLeaves("2", percent, leaves);
+        Map<String, Long> countByZone = leaves.stream()
+                .filter(leaf -> canary.includesLeaf(leaf.leafId()))
+                .collect(Collectors.groupingBy(LeafEndpoint::zone, Collectors.counting()));
+        assertThat(countByZone).hasSize(Math.min(3, canary.leafIds().size()));
+        assertThat(Collections.max(countByZone.values()))
+                .isLessThanOrEqualTo(Math.ceilDiv(canary.leafIds().size(), 3) + 1);
+    }
+
     private static UnaryOperator<Deployment> drawTransition(Random random) {
         String version = Integer.toString(random.nextInt(9));
         return switch (random.nextInt(9)) {

@@ -1,6 +1,9 @@
 package io.trimfan.registry.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -121,17 +124,20 @@ public final class RolloutAdmin {
     public Deployment startCanary(String model, String version, double percent, ChangeRequest request) {
         return updateDeployment(model, (transaction, deployment) -> {
             checkNewVersion(transaction, model, version);
-            List<LeafEndpoint> leaves = readConvergence(transaction, model).leaves().stream()
-                    .sorted(Comparator.comparing((RegisteredLeaf leaf) -> !leaf.isOnline())
-                            .thenComparing(leaf ->
-                                    !deployment.selectVersion(leaf.getLeafId()).equals(version)))
-                    .map(RegisteredLeaf::endpoint)
-                    .toList();
+            Map<LeafEndpoint, RegisteredLeaf> leaves =
+                    Maps.uniqueIndex(readConvergence(transaction, model).leaves(), RegisteredLeaf::endpoint);
             if (leaves.isEmpty()) {
                 throw new TrimfanException(
                         Code.FAILED_PRECONDITION, "model '%s' has no registered leaf to run a canary on", model);
             }
-            Canary canary = Canary.selectLeaves(version, percent, leaves);
+            Canary canary = Canary.selectLeaves(
+                    version,
+                    percent,
+                    List.copyOf(leaves.keySet()),
+                    Comparator.comparing((LeafEndpoint leaf) ->
+                                    !requireNonNull(leaves.get(leaf)).isOnline())
+                            .thenComparing(leaf ->
+                                    !deployment.selectVersion(leaf.leafId()).equals(version)));
             return deployment.startCanary(canary, 100.0 * canary.leafIds().size() / leaves.size(), request);
         });
     }

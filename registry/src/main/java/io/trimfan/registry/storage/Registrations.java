@@ -1,7 +1,9 @@
 package io.trimfan.registry.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -9,8 +11,10 @@ import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,11 +36,39 @@ public final class Registrations {
 
     /** The result may have several endpoints with one leaf ID. */
     public static List<LeafEndpoint> listEndpoints(Znodes znodes) {
-        return parseValid(listChildPaths(znodes, RegistryPaths.ENDPOINTS), path -> {
+        String zonePrefix = RegistryPaths.ENDPOINTS + "/" + RegistryPaths.ZONE_PREFIX;
+        Map<Boolean, List<String>> paths = listChildPaths(znodes, RegistryPaths.ENDPOINTS).stream()
+                .collect(partitioningBy(path -> path.startsWith(zonePrefix)));
+        Map<String, String> zoneByLeafId = new HashMap<>();
+        parseValid(paths.getOrDefault(true, List.of()), path -> {
+                    List<String> fields = Splitter.on('@').splitToList(path.substring(zonePrefix.length()));
+                    checkArgument(
+                            fields.size() == 2 && path.equals(RegistryPaths.toZonePath(fields.get(0), fields.get(1))),
+                            "its name is not @zone@LEAF_ID@ZONE");
+                    return fields;
+                })
+                .forEach(fields -> zoneByLeafId.put(fields.get(0), fields.get(1)));
+        return parseValid(paths.getOrDefault(false, List.of()), path -> {
             LeafEndpoint endpoint = RegistryPaths.parseEndpoint(path.substring(path.lastIndexOf('/') + 1));
             checkRegistration(path, RegistryPaths.toEndpointPath(endpoint), endpoint.address());
-            return endpoint;
+            return endpoint.withZone(zoneByLeafId.get(endpoint.leafId()));
         });
+    }
+
+    /** Returns the paths of every endpoint and zone that is registered for {@code leafId}. */
+    public static List<String> listEndpointPaths(Znodes znodes, String leafId) {
+        return znodes.listChildren(RegistryPaths.ENDPOINTS).stream()
+                .filter(name ->
+                        name.startsWith(leafId + "@") || name.startsWith(RegistryPaths.ZONE_PREFIX + leafId + "@"))
+                .map(name -> RegistryPaths.ENDPOINTS + "/" + name)
+                .toList();
+    }
+
+    /** Returns operations that delete the endpoint and zone of {@code leaf}, which must be registered as given. */
+    public static List<Op> prepareEndpointDeletion(LeafEndpoint leaf) {
+        return RegistryPaths.toEndpointPaths(leaf).stream()
+                .map(path -> Op.delete(path, Znodes.ANY_VERSION))
+                .toList();
     }
 
     static List<LeafRecord> findLeafRecords(Znodes znodes, List<LeafEndpoint> leaves) {
@@ -92,10 +124,11 @@ public final class Registrations {
     public static List<Op> prepareOfflineDeletion(Znodes znodes, LeafEndpoint leaf) {
         String recordPath = RegistryPaths.toLeafPath(leaf.leafId());
         // ZooKeeper has no other operation that asserts a znode's absence.
-        return List.of(
+        List<Op> operations = new ArrayList<>(List.of(
                 znodes.prepareCreate(recordPath, new byte[0], CreateMode.PERSISTENT),
-                Op.delete(recordPath, Znodes.ANY_VERSION),
-                Op.delete(RegistryPaths.toEndpointPath(leaf), Znodes.ANY_VERSION));
+                Op.delete(recordPath, Znodes.ANY_VERSION)));
+        operations.addAll(prepareEndpointDeletion(leaf));
+        return operations;
     }
 
     private static List<String> listChildPaths(Znodes znodes, String directory) {

@@ -25,7 +25,7 @@ public final class RegistryPaths {
     /** Exists while a restore is unfinished. */
     public static final String RESTORE = BASE + "/restore";
 
-    /** Persistent. The name of each child is a whole {@link LeafEndpoint}, so one read lists every leaf. */
+    /** Persistent. The names of the children hold each whole {@link LeafEndpoint}, so one read lists every leaf. */
     public static final String ENDPOINTS = BASE + "/endpoints";
 
     /** Ephemeral, and watched by no node, so a leaf's status update causes no other traffic. */
@@ -36,6 +36,9 @@ public final class RegistryPaths {
 
     /** Ephemeral, and watched by every root and leaf. */
     public static final String PUBLISHERS = BASE + "/publishers";
+
+    /** No leaf ID starts with this. */
+    static final String ZONE_PREFIX = "@zone@";
 
     private RegistryPaths() {}
 
@@ -79,6 +82,18 @@ public final class RegistryPaths {
                         checkName("leaf ID", leaf.leafId()),
                         checkName("partition", leaf.partition()),
                         leaf.address());
+    }
+
+    /** Returns the znodes of an endpoint. Its zone has one of its own, because earlier releases skip a name with more fields. */
+    public static List<String> toEndpointPaths(LeafEndpoint leaf) {
+        String zone = leaf.zone();
+        return zone == null
+                ? List.of(toEndpointPath(leaf))
+                : List.of(toEndpointPath(leaf), toZonePath(leaf.leafId(), zone));
+    }
+
+    static String toZonePath(String leafId, String zone) {
+        return ENDPOINTS + "/" + ZONE_PREFIX + checkName("leaf ID", leafId) + "@" + checkName("zone", zone);
     }
 
     static LeafEndpoint parseEndpoint(String znodeName) {
