@@ -243,10 +243,7 @@ public final class PublisherEngine {
             follower = null;
             publishChange();
         }
-        subscriber.setAddress(
-                follower == null
-                        ? directory.selectAddress(peer -> peer.active() && peer.instanceId() != instanceId)
-                        : null);
+        subscriber.setAddress(follower == null ? directory.selectActiveAddress(instanceId) : null);
     }
 
     private List<PublisherStatus> listPeers() {

@@ -161,6 +161,21 @@ final class StreamTest {
     }
 
     @Test
+    void largeBatchOutlastsATickWithoutWithdrawingItsRows() {
+        loadSubscribers();
+        store.maxFetchNanos = MILLISECONDS.toNanos(440);
+
+        for (int round = 0; round < 5; round++) {
+            LongStream.range(0, ENTITY_COUNT).forEach(id -> store.writeGroups(id, NEVER, CONTENT));
+            for (int step = 0; step < 20; step++) {
+                network.runForMillis(50);
+                assertThat(cluster.getActivePublisher().countStaleRows()).isZero();
+            }
+        }
+        cluster.checkConvergence(1_000);
+    }
+
+    @Test
     void restoreChangesOnlyTheRowsThatDiffer() {
         loadSubscribers();
         Map<Long, SimulatedStore.Version> backup = new TreeMap<>(store.currentVersions);

@@ -107,7 +107,7 @@ public final class StreamClient implements RowStream {
     }
 
     private void selectPublisher() {
-        String address = directory.selectAddress(_ -> true);
+        String address = directory.selectSourceAddress();
         if (relay != null) {
             relay.server.followPublishers(directory.listStatuses());
         }

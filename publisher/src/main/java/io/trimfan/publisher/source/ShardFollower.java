@@ -132,6 +132,10 @@ final class ShardFollower {
         return batchFetches.isEmpty();
     }
 
+    int countAwaitedRows() {
+        return batchFetches.stream().mapToInt(fetch -> fetch.ids.length).sum();
+    }
+
     void stopReading() {
         stopped = true;
     }

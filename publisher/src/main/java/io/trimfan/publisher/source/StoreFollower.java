@@ -1,5 +1,6 @@
 package io.trimfan.publisher.source;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.trimfan.publisher.table.RowState;
@@ -17,11 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch of an active publisher, which turns the store's changes into batches. Only the publisher's thread uses it. */
 public final class StoreFollower {
-    /** A batch waits this long for its rows, and then withdraws them instead. It is shorter than a tick. */
-    private static final long FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+    /**
+     * A batch waits this long per changed row, and then withdraws the rows that it lacks. A large batch, as after a failover, takes longer
+     * to fetch and has all of the most requested rows, so withdrawing it would multiply every frame's size.
+     */
+    private static final long FETCH_TIMEOUT_NANOS_PER_ROW = MICROSECONDS.toNanos(500);
 
-    /** The first batch has the hottest rows' changes of the whole failover. Withdrawing those would multiply every frame's size. */
-    private static final long FIRST_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(490);
+    /** Shorter than a tick. */
+    private static final long MIN_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Two such timeouts in a row, the feed's delay and the roots' still add up to less than 2 s. */
+    private static final long MAX_FETCH_TIMEOUT_NANOS = MILLISECONDS.toNanos(490);
 
     /** Each batch searches this share of the ordinals for expired rows. Roots apply the expiry times themselves. */
     private static final int EXPIRY_SCAN_DIVISOR = 8;
@@ -32,7 +39,6 @@ public final class StoreFollower {
     private final List<ShardFollower> shards;
     private final SetEditor setEditor;
     private Scheduler.@Nullable ScheduledTask batchTimeout;
-    private long fetchTimeoutNanos = FIRST_FETCH_TIMEOUT_NANOS;
     private int nextExpiryOrdinal;
 
     /** Begins an epoch with whatever the table has. The caller is inside {@link RowTable#applyChange}. */
@@ -61,7 +67,7 @@ public final class StoreFollower {
         }
     }
 
-    /** Opens the next batch, unless one is still waiting for its rows, as when a takeover has taken most of the previous tick. */
+    /** Opens the next batch, unless one is still waiting for its rows. */
     public void handleTick() {
         if (batchTimeout != null) {
             return;
@@ -70,8 +76,14 @@ public final class StoreFollower {
             setEditor.editSet();
             findExpiredRows();
             shards.forEach(ShardFollower::openBatch);
-            batchTimeout = context.scheduler().schedule(fetchTimeoutNanos, () -> context.applyChange(this::closeBatch));
-            fetchTimeoutNanos = FETCH_TIMEOUT_NANOS;
+            long timeoutNanos = Math.clamp(
+                    FETCH_TIMEOUT_NANOS_PER_ROW
+                            * shards.stream()
+                                    .mapToInt(ShardFollower::countAwaitedRows)
+                                    .sum(),
+                    MIN_FETCH_TIMEOUT_NANOS,
+                    MAX_FETCH_TIMEOUT_NANOS);
+            batchTimeout = context.scheduler().schedule(timeoutNanos, () -> context.applyChange(this::closeBatch));
             closeFetchedBatch();
         });
     }

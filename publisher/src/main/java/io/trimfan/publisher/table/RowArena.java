@@ -1,8 +1,10 @@
 package io.trimfan.publisher.table;
 
+import static io.trimfan.publisher.table.OrdinalChunks.CHUNK_SIZE;
+import static io.trimfan.publisher.table.OrdinalChunks.getIndex;
+
 import io.trimfan.core.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The bytes of one row per ordinal, in large arrays, with no object per row. Not thread-safe. */
@@ -22,9 +24,13 @@ final class RowArena {
     private static final short NO_CLASS = 0;
 
     private final List<SizeClass> classes = new ArrayList<>();
-    private short[] classByOrdinal = {};
-    private int[] slotByOrdinal = {};
+    private final OrdinalChunks<Locations> locations = new OrdinalChunks<>(Locations::new);
     private long byteCount;
+
+    private static final class Locations {
+        final short[] classIndexes = new short[CHUNK_SIZE];
+        final int[] slots = new int[CHUNK_SIZE];
+    }
 
     private static final class SizeClass {
         final int slotSize;
@@ -47,9 +53,8 @@ final class RowArena {
         }
     }
 
-    void setCapacity(int ordinalCount) {
-        classByOrdinal = Arrays.copyOf(classByOrdinal, ordinalCount);
-        slotByOrdinal = Arrays.copyOf(slotByOrdinal, ordinalCount);
+    void reserveOrdinals(int ordinalCount) {
+        locations.reserveOrdinals(ordinalCount);
     }
 
     /** Returns the size of the occupied slots. */
@@ -59,11 +64,11 @@ final class RowArena {
 
     /** Returns the array that holds the row, until the next change of any row. */
     byte[] getBytes(int ordinal) {
-        return classes.get(classByOrdinal[ordinal]).getSlab(slotByOrdinal[ordinal]);
+        return classes.get(getClassIndex(ordinal)).getSlab(getSlot(ordinal));
     }
 
     int getOffset(int ordinal) {
-        return classes.get(classByOrdinal[ordinal]).getOffset(slotByOrdinal[ordinal]) + SLOT_HEADER_SIZE;
+        return classes.get(getClassIndex(ordinal)).getOffset(getSlot(ordinal)) + SLOT_HEADER_SIZE;
     }
 
     int getSize(int ordinal) {
@@ -73,7 +78,7 @@ final class RowArena {
     /** Replaces the ordinal's row with {@code size} bytes, which the caller then writes. */
     void allocateRow(int ordinal, int size) {
         int classIndex = selectClass(size + SLOT_HEADER_SIZE);
-        if (classIndex != classByOrdinal[ordinal]) {
+        if (classIndex != getClassIndex(ordinal)) {
             removeRow(ordinal);
             while (classes.size() <= classIndex) {
                 classes.add(new SizeClass(classes.size()));
@@ -82,8 +87,7 @@ final class RowArena {
             if (sizeClass.slotCount == sizeClass.slabs.size() * sizeClass.slotsPerSlab) {
                 sizeClass.slabs.add(new byte[sizeClass.slotsPerSlab * sizeClass.slotSize]);
             }
-            classByOrdinal[ordinal] = (short) classIndex;
-            slotByOrdinal[ordinal] = sizeClass.slotCount++;
+            setLocation(ordinal, classIndex, sizeClass.slotCount++);
             byteCount += sizeClass.slotSize;
         }
         byte[] slab = getBytes(ordinal);
@@ -93,22 +97,36 @@ final class RowArena {
     }
 
     void removeRow(int ordinal) {
-        if (classByOrdinal[ordinal] == NO_CLASS) {
+        if (getClassIndex(ordinal) == NO_CLASS) {
             return;
         }
-        SizeClass sizeClass = classes.get(classByOrdinal[ordinal]);
-        int slot = slotByOrdinal[ordinal];
+        SizeClass sizeClass = classes.get(getClassIndex(ordinal));
+        int slot = getSlot(ordinal);
         int lastSlot = --sizeClass.slotCount;
         byte[] lastSlab = sizeClass.getSlab(lastSlot);
         int lastOffset = sizeClass.getOffset(lastSlot);
-        slotByOrdinal[Bytes.getInt(lastSlab, lastOffset)] = slot;
+        setLocation(Bytes.getInt(lastSlab, lastOffset), getClassIndex(ordinal), slot);
         System.arraycopy(lastSlab, lastOffset, sizeClass.getSlab(slot), sizeClass.getOffset(slot), sizeClass.slotSize);
-        classByOrdinal[ordinal] = NO_CLASS;
+        setLocation(ordinal, NO_CLASS, 0);
         byteCount -= sizeClass.slotSize;
         // Half a slab of slack keeps a class at a boundary from allocating a slab for every other row.
         if (sizeClass.slabs.size() * sizeClass.slotsPerSlab - sizeClass.slotCount >= sizeClass.slotsPerSlab * 3 / 2) {
             sizeClass.slabs.removeLast();
         }
+    }
+
+    private int getClassIndex(int ordinal) {
+        return locations.getChunk(ordinal).classIndexes[getIndex(ordinal)];
+    }
+
+    private int getSlot(int ordinal) {
+        return locations.getChunk(ordinal).slots[getIndex(ordinal)];
+    }
+
+    private void setLocation(int ordinal, int classIndex, int slot) {
+        Locations chunk = locations.getChunk(ordinal);
+        chunk.classIndexes[getIndex(ordinal)] = (short) classIndex;
+        chunk.slots[getIndex(ordinal)] = slot;
     }
 
     /** Returns the smallest class whose slots have {@code size} bytes. */

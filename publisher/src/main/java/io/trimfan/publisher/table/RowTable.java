@@ -1,12 +1,14 @@
 package io.trimfan.publisher.table;
 
+import static io.trimfan.publisher.table.OrdinalChunks.CHUNK_SIZE;
+import static io.trimfan.publisher.table.OrdinalChunks.getIndex;
+
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.resident.RowShape;
 import io.trimfan.resident.index.OrdinalMap;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.subscriber.SubscriberState;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,19 +27,23 @@ public final class RowTable {
     /** An upper bound on the arrays below and the indexes, with their room for growth. */
     private static final int METADATA_BYTES_PER_ORDINAL = 72;
 
+    private static final class Entries {
+        final long[] ids = new long[CHUNK_SIZE];
+        final long[] revisions = new long[CHUNK_SIZE];
+        final long[] expiryNanos = new long[CHUNK_SIZE];
+        final @Nullable RowShape[] shapes = new RowShape[CHUNK_SIZE];
+        final int[] sourceOrdinals = new int[CHUNK_SIZE];
+        final byte[] states = new byte[CHUNK_SIZE];
+    }
+
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final RowArena arena = new RowArena();
     private final Map<List<GroupLayout>, RowShape> shapeByLayouts = new HashMap<>();
     private final SubscriberState replication = new SubscriberState();
     private final BatchIndex contentBatches = new BatchIndex();
     private final int[] countByState = new int[RowState.COUNT];
-    private long[] ids = {};
-    private final OrdinalMap ordinalById = new OrdinalMap(ordinal -> ids[ordinal]);
-    private long[] revisions = {};
-    private long[] expiryNanos = {};
-    private @Nullable RowShape[] shapes = {};
-    private int[] sourceOrdinals = {};
-    private byte[] states = {};
+    private final OrdinalChunks<Entries> entries = new OrdinalChunks<>(Entries::new);
+    private final OrdinalMap ordinalById = new OrdinalMap(this::getId);
     private int ordinalCount;
     private int contentOrdinalCount;
     private int contentCount;
@@ -123,29 +129,31 @@ public final class RowTable {
 
     /** Accepts any ordinal, because a subscriber may have more of them after a fork. */
     public RowState getState(int ordinal) {
-        return ordinal < ordinalCount ? RowState.fromCode(states[ordinal]) : RowState.EMPTY;
+        return ordinal < ordinalCount
+                ? RowState.fromCode(entries.getChunk(ordinal).states[getIndex(ordinal)])
+                : RowState.EMPTY;
     }
 
     /** Returns null if the ordinal has no row. Equal shapes are the same object. */
     public @Nullable RowShape findShape(int ordinal) {
-        return ordinal < ordinalCount ? shapes[ordinal] : null;
+        return ordinal < ordinalCount ? entries.getChunk(ordinal).shapes[getIndex(ordinal)] : null;
     }
 
     public long getId(int ordinal) {
-        return ids[ordinal];
+        return entries.getChunk(ordinal).ids[getIndex(ordinal)];
     }
 
     public long getRevision(int ordinal) {
-        return revisions[ordinal];
+        return entries.getChunk(ordinal).revisions[getIndex(ordinal)];
     }
 
     public long getExpiryNanos(int ordinal) {
-        return expiryNanos[ordinal];
+        return entries.getChunk(ordinal).expiryNanos[getIndex(ordinal)];
     }
 
     /** Returns the ordinal that the entity's previous row had, which may have been reused, or {@link #NO_ORDINAL}. */
     public int getSourceOrdinal(int ordinal) {
-        return sourceOrdinals[ordinal];
+        return entries.getChunk(ordinal).sourceOrdinals[getIndex(ordinal)];
     }
 
     /** Returns the array that holds the stored row, until the table's next change. */
@@ -167,16 +175,8 @@ public final class RowTable {
 
     /** Adds empty ordinals until there are {@code count}. */
     public void growOrdinals(int count) {
-        if (count > ids.length) {
-            int capacity = count + Math.max(1024, count / 4);
-            ids = Arrays.copyOf(ids, capacity);
-            revisions = Arrays.copyOf(revisions, capacity);
-            expiryNanos = Arrays.copyOf(expiryNanos, capacity);
-            shapes = Arrays.copyOf(shapes, capacity);
-            sourceOrdinals = Arrays.copyOf(sourceOrdinals, capacity);
-            states = Arrays.copyOf(states, capacity);
-            arena.setCapacity(capacity);
-        }
+        entries.reserveOrdinals(count);
+        arena.reserveOrdinals(count);
         ordinalCount = Math.max(ordinalCount, count);
     }
 
@@ -184,9 +184,9 @@ public final class RowTable {
     public void clearContent(int ordinal, long id, int batch) {
         replaceEntity(ordinal, id, batch);
         arena.removeRow(ordinal);
-        contentCount -= shapes[ordinal] == null ? 0 : 1;
-        shapes[ordinal] = null;
-        while (contentOrdinalCount > 0 && shapes[contentOrdinalCount - 1] == null) {
+        contentCount -= findShape(ordinal) == null ? 0 : 1;
+        entries.getChunk(ordinal).shapes[getIndex(ordinal)] = null;
+        while (contentOrdinalCount > 0 && findShape(contentOrdinalCount - 1) == null) {
             contentOrdinalCount--;
         }
     }
@@ -196,16 +196,16 @@ public final class RowTable {
             int ordinal, long id, long revision, RowShape shape, int size, int sourceOrdinal, int batch) {
         replaceEntity(ordinal, id, batch);
         arena.allocateRow(ordinal, size);
-        revisions[ordinal] = revision;
-        contentCount += shapes[ordinal] == null ? 1 : 0;
+        entries.getChunk(ordinal).revisions[getIndex(ordinal)] = revision;
+        contentCount += findShape(ordinal) == null ? 1 : 0;
         contentOrdinalCount = Math.max(contentOrdinalCount, ordinal + 1);
-        shapes[ordinal] = shape;
-        sourceOrdinals[ordinal] = sourceOrdinal;
+        entries.getChunk(ordinal).shapes[getIndex(ordinal)] = shape;
+        entries.getChunk(ordinal).sourceOrdinals[getIndex(ordinal)] = sourceOrdinal;
     }
 
     /** {@link #setState} must follow. */
     public void setExpiryNanos(int ordinal, long nanos) {
-        expiryNanos[ordinal] = nanos;
+        entries.getChunk(ordinal).expiryNanos[getIndex(ordinal)] = nanos;
     }
 
     /** A current or stale ordinal supersedes any other such ordinal of its entity. */
@@ -221,11 +221,11 @@ public final class RowTable {
     }
 
     private void replaceEntity(int ordinal, long id, int batch) {
-        if (ids[ordinal] != id) {
+        if (getId(ordinal) != id) {
             changeState(ordinal, RowState.EMPTY);
-            ids[ordinal] = id;
+            entries.getChunk(ordinal).ids[getIndex(ordinal)] = id;
         }
-        expiryNanos[ordinal] = IndexBlock.NEVER;
+        entries.getChunk(ordinal).expiryNanos[getIndex(ordinal)] = IndexBlock.NEVER;
         contentBatches.setBatch(ordinal, batch);
     }
 
@@ -236,6 +236,6 @@ public final class RowTable {
         }
         countByState[previous.getCode()]--;
         countByState[state.getCode()]++;
-        states[ordinal] = (byte) state.getCode();
+        entries.getChunk(ordinal).states[getIndex(ordinal)] = (byte) state.getCode();
     }
 }

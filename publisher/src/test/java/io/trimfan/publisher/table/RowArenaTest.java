@@ -13,7 +13,7 @@ final class RowArenaTest {
     void rowsSurviveTheMovesOfOthersAndMemoryFollowsTheirSizes() {
         SplittableRandom random = new SplittableRandom(1);
         RowArena arena = new RowArena();
-        arena.setCapacity(ORDINAL_COUNT);
+        arena.reserveOrdinals(ORDINAL_COUNT);
         byte[][] rows = new byte[ORDINAL_COUNT][];
         for (int typicalSize : new int[] {1, 1_400, 1_500, 9_000, 60}) {
             for (int step = 0; step < 5 * ORDINAL_COUNT; step++) {

@@ -2,15 +2,25 @@ package io.trimfan.root.fetch;
 
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.resident.index.ResidentRows;
+import io.trimfan.transport.Message.TableStatus;
 import io.trimfan.transport.StreamPosition;
 import io.trimfan.transport.TablePosition;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The batch that brought each row of a root's index, which tells the rows that a lagging leaf has from those that it lacks. One
  * thread writes, and any reads without a lock: a read that races with a change costs at most a rejected frame.
  */
 public final class IndexBatches {
+    /** A leaf that has not advanced for this long lacks rows that the index cannot delay any further. */
+    private static final long REPORT_RETENTION_NANOS = IndexUpdater.MAX_DELAYED_AGE_NANOS;
+
+    private record LagReport(List<TablePosition> tables, long receivedNanos) {}
+
+    private final Map<String, LagReport> reportByLeafId = new ConcurrentHashMap<>();
     private volatile int[] batchByOrdinal = {};
     private volatile StreamPosition position = StreamPosition.NONE;
 
@@ -22,14 +32,31 @@ public final class IndexBatches {
         if (hasEveryRow(table)) {
             return rows;
         }
-        int passBatch = findLastCommonBatch(table);
+        int passBatch = position.intersect(table.pass()).findLastBatch();
         int baseBatch = Math.min(passBatch, table.baseBatch());
         int[] batches = batchByOrdinal;
         return rows.retainRows(ordinal -> batches[ordinal] <= (ordinal < table.nextOrdinal() ? passBatch : baseBatch));
     }
 
     public boolean hasEveryRow(TablePosition table) {
-        return Math.min(findLastCommonBatch(table), table.baseBatch()) >= lastRowBatch;
+        return hasBatch(table, position, lastRowBatch);
+    }
+
+    /** Any thread may call this. A leaf whose stream is paused has little traffic, so it delays no batch. */
+    public void recordTableStatus(String leafId, TableStatus status, long nowNanos) {
+        if (status.paused() || status.positions().isEmpty()) {
+            reportByLeafId.remove(leafId);
+        } else {
+            reportByLeafId.put(leafId, new LagReport(status.positions(), nowNanos));
+        }
+    }
+
+    /** Whether a leaf has recently reported that it lacks some of the batches of {@code next} up to {@code lastBatch}. */
+    boolean hasLaggingLeaf(StreamPosition next, int lastBatch, long nowNanos) {
+        reportByLeafId.values().removeIf(report -> nowNanos - report.receivedNanos > REPORT_RETENTION_NANOS);
+        return reportByLeafId.values().stream()
+                .flatMap(report -> report.tables.stream())
+                .anyMatch(table -> !hasBatch(table, next, lastBatch));
     }
 
     /** Precedes the index's own reservation, so that no row has an ordinal beyond the array. */
@@ -61,7 +88,7 @@ public final class IndexBatches {
         position = next;
     }
 
-    private int findLastCommonBatch(TablePosition table) {
-        return position.intersect(table.pass()).findLastBatch();
+    private static boolean hasBatch(TablePosition table, StreamPosition history, int batch) {
+        return Math.min(history.intersect(table.pass()).findLastBatch(), table.baseBatch()) >= batch;
     }
 }

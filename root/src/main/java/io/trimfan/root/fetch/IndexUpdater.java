@@ -18,8 +18,16 @@ import org.slf4j.LoggerFactory;
 
 /** Applies the publisher's stream to a root's index, late enough that a leaf either holds each row that it names, or has reported its position. */
 public final class IndexUpdater implements IndexListener {
-    /** A leaf that lags by more gets the rows that it lacks inline. The delay is part of the 2 s within which a write is used. */
+    /** A leaf that lags by more reports its position. The delay is part of the 2 s within which a write is used. */
     public static final long DELAY_NANOS = MILLISECONDS.toNanos(400);
+
+    /**
+     * A batch also waits for a leaf that lacks it, until the index's proof has this age. All partitions score the same revisions, so
+     * the changed rows, which are the most requested, would otherwise be fetched and travel inline to every leaf.
+     */
+    static final long MAX_DELAYED_AGE_NANOS = MILLISECONDS.toNanos(1500);
+
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
     /** Bounds the entries that wait for their batch's end to about 40 MB. */
     static final int MAX_PENDING_ENTRY_COUNT = 1 << 20;
@@ -31,10 +39,12 @@ public final class IndexUpdater implements IndexListener {
 
     private record Entries(IndexBlock block, int lastBatch) {}
 
+    private record DelayedBatch(List<Entries> blocks, StreamPosition position, long dueNanos) {}
+
     private final ResidentIndex index;
     private final IndexBatches batches;
     private final Scheduler scheduler;
-    private final Queue<Runnable> delayedSteps = new ArrayDeque<>();
+    private final Queue<DelayedBatch> delayedBatches = new ArrayDeque<>();
 
     /** The proofs that the index has, followed by those of the delayed batches. */
     private final Deque<long[]> proofs = new ArrayDeque<>();
@@ -66,7 +76,7 @@ public final class IndexUpdater implements IndexListener {
     @Override
     public void onEntries(IndexBlock block, int lastBatch) {
         pendingBlocks.add(new Entries(block, lastBatch));
-        if (delayedSteps.isEmpty() && !index.hasUsableProof(scheduler.getNanoTime())) {
+        if (delayedBatches.isEmpty() && !index.hasUsableProof(scheduler.getNanoTime())) {
             // No request reads the index, and the collector would have to copy entries that wait.
             pendingBlocks.forEach(this::applyEntries);
             pendingBlocks.clear();
@@ -80,21 +90,44 @@ public final class IndexUpdater implements IndexListener {
 
     @Override
     public void onBatchEnd(long[] provenNanos, StreamPosition position) {
-        runDelayed(() -> batches.startBatch(position));
         long[] batchProofs = provenNanos.clone();
         lowerEarlierProofs(batchProofs);
-        List<Entries> blocks = List.copyOf(pendingBlocks);
-        pendingBlocks.clear();
-        runDelayed(() -> blocks.forEach(this::applyEntries));
-        batchEntryCount = 0;
         proofs.add(batchProofs);
-        runDelayed(() -> {
+        delayedBatches.add(
+                new DelayedBatch(List.copyOf(pendingBlocks), position, scheduler.getNanoTime() + DELAY_NANOS));
+        pendingBlocks.clear();
+        batchEntryCount = 0;
+        if (delayedBatches.size() == 1) {
+            applyDueBatches();
+        }
+    }
+
+    private void applyDueBatches() {
+        while (!delayedBatches.isEmpty()) {
+            long delayNanos = computeDelayNanos(delayedBatches.element(), scheduler.getNanoTime());
+            if (delayNanos > 0) {
+                scheduler.schedule(delayNanos, this::applyDueBatches);
+                return;
+            }
+            DelayedBatch batch = delayedBatches.remove();
+            batches.startBatch(batch.position);
+            batch.blocks.forEach(this::applyEntries);
             if (index.isLoaded()) {
                 proofs.removeFirst();
             }
-            batches.endBatch(position);
-            index.applyProofs(batchProofs);
-        });
+            batches.endBatch(batch.position);
+            index.applyProofs(proofs.getFirst());
+        }
+    }
+
+    private long computeDelayNanos(DelayedBatch batch, long nowNanos) {
+        if (batch.dueNanos - nowNanos > 0) {
+            return batch.dueNanos - nowNanos;
+        }
+        int lastBatch = batch.blocks.stream().mapToInt(Entries::lastBatch).max().orElse(0);
+        return batches.hasLaggingLeaf(batch.position, lastBatch, nowNanos) && index.isLoaded()
+                ? Math.min(POLL_INTERVAL_NANOS, MAX_DELAYED_AGE_NANOS - index.getAgeNanos(nowNanos))
+                : 0;
     }
 
     /** Lowers the earlier proofs to {@code provenNanos}, so that they do not cover older rows. */
@@ -125,11 +158,5 @@ public final class IndexUpdater implements IndexListener {
             }
         }
         return isLowered;
-    }
-
-    /** Timers that are due together may run in any order, so each takes the oldest step. */
-    private void runDelayed(Runnable step) {
-        delayedSteps.add(step);
-        scheduler.schedule(DELAY_NANOS, () -> delayedSteps.remove().run());
     }
 }

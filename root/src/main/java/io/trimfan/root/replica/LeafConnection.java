@@ -334,6 +334,7 @@ public final class LeafConnection implements LinkListener {
                     rowRetryNanos = nowNanos;
                 }
                 tableStatus = status;
+                context.view().getIndexBatches().recordTableStatus(identity.leafId(), status, nowNanos);
             }
             case Withdrawal _ -> replaceAnnouncement(null);
             case Message.Standby standby -> replaceStandby(standby.version());

@@ -9,8 +9,12 @@ import io.trimfan.resident.RowShape;
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.transport.ManualScheduler;
+import io.trimfan.transport.Message.TableStatus;
 import io.trimfan.transport.StreamPosition;
+import io.trimfan.transport.TablePosition;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +27,8 @@ class IndexUpdaterTest {
 
     private final ManualScheduler scheduler = new ManualScheduler();
     private final ResidentIndex index = new ResidentIndex(10, 0);
-    private final IndexUpdater updater = new IndexUpdater(index, new IndexBatches(), scheduler);
+    private final IndexBatches batches = new IndexBatches();
+    private final IndexUpdater updater = new IndexUpdater(index, batches, scheduler);
 
     @BeforeEach
     void writeRow() {
@@ -84,6 +89,48 @@ class IndexUpdaterTest {
 
         assertThat(getRevisionAt(40_399)).isEqualTo(NOT_RESIDENT);
         assertThat(getRevisionAt(40_400)).isEqualTo(4);
+    }
+
+    @Test
+    void batchWaitsForALaggingLeaf() {
+        startSecondBatch(false);
+        assertThat(getRevisionAt(2300)).isEqualTo(2);
+
+        reportLeafBatch(2, false);
+
+        assertThat(getRevisionAt(2330)).isEqualTo(3);
+    }
+
+    @Test
+    void batchWaitsForALaggingLeafOnlyUntilTheProofReachesItsAgeLimit() {
+        startSecondBatch(false);
+
+        assertThat(getRevisionAt(2599)).isEqualTo(2);
+        assertThat(getRevisionAt(2600)).isEqualTo(3);
+    }
+
+    @Test
+    void batchDoesNotWaitForALeafWhoseStreamIsPaused() {
+        startSecondBatch(true);
+
+        assertThat(getRevisionAt(2100)).isEqualTo(3);
+    }
+
+    /** Revision 3 arrives at 1.7 s, in a batch that a leaf lacks. */
+    private void startSecondBatch(boolean isLeafPaused) {
+        scheduler.advanceToMillis(1700);
+        updater.onEntries(createBlock(3), 2);
+        updater.onBatchEnd(new long[] {MILLISECONDS.toNanos(1600)}, createPosition(2));
+        reportLeafBatch(1, isLeafPaused);
+    }
+
+    private void reportLeafBatch(int batch, boolean isPaused) {
+        TablePosition table = new TablePosition(createPosition(batch), 0, batch);
+        batches.recordTableStatus("leaf", new TableStatus(Set.of(), List.of(table), isPaused), scheduler.getNanoTime());
+    }
+
+    private static StreamPosition createPosition(int batch) {
+        return new StreamPosition(Map.of(1L, batch));
     }
 
     private void endBatch(long provenMillis) {

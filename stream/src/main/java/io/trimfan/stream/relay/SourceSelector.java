@@ -3,9 +3,7 @@ package io.trimfan.stream.relay;
 import io.trimfan.stream.subscriber.PublisherDirectory;
 import io.trimfan.stream.subscriber.TrackerConnection;
 import io.trimfan.stream.wire.LoadReport;
-import io.trimfan.stream.wire.PublisherStatus;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +63,7 @@ public final class SourceSelector {
 
     public void handleTick() {
         tracker.handleTick();
-        boolean hasPublisher = directory.selectAddress(_ -> true) != null;
+        boolean hasPublisher = directory.selectSourceAddress() != null;
         for (TrackedLoad load : loads) {
             boolean isWaiting = hasPublisher && load.isLoading() && load.getLoadedFraction() == load.previousFraction;
             load.waitTickCount = isWaiting ? load.waitTickCount + 1 : 0;
@@ -83,7 +81,7 @@ public final class SourceSelector {
     private void sendReports() {
         List<TrackedLoad> loading =
                 loads.stream().filter(TrackedLoad::isLoading).toList();
-        List<String> publishers = loading.isEmpty() ? List.of() : listPublishers();
+        List<String> publishers = loading.isEmpty() ? List.of() : directory.listSourceAddresses();
         for (TrackedLoad load : loading) {
             // The first publisher to answer would otherwise get every table.
             boolean knowsPublishers = load.source != null
@@ -100,19 +98,6 @@ public final class SourceSelector {
                         publishers));
             }
         }
-    }
-
-    /** Returns the addresses of the ready publishers that are as current as the best. */
-    private List<String> listPublishers() {
-        Comparator<PublisherStatus> order = Comparator.comparing(
-                        (PublisherStatus status) -> status.history().selectLatest())
-                .thenComparing(status -> !status.lagging());
-        List<PublisherStatus> ready =
-                directory.listStatuses().stream().filter(PublisherStatus::ready).toList();
-        return ready.stream()
-                .filter(status -> ready.stream().allMatch(other -> order.compare(status, other) >= 0))
-                .map(status -> Objects.requireNonNull(directory.selectAddress(status::equals)))
-                .toList();
     }
 
     private void setSource(String tableId, String address) {

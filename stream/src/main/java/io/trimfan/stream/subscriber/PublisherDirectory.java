@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.trimfan.node.Credentials;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
+import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.WireWriter;
@@ -32,6 +33,14 @@ public final class PublisherDirectory {
     /** An address that is no longer listed is tried for this long, in case the registry is wrong. */
     private static final int RETENTION_TICK_COUNT = 240;
 
+    /**
+     * With this many standbys, the active publisher serves only them. Every batch crosses its link, so subscribers that came from
+     * lagging standbys would keep those lagging. See journal/heavy-updates.md.
+     */
+    private static final int MIN_EXCLUSIVE_STANDBY_COUNT = 3;
+
+    private static final int MAX_COMMON_LAG_TICK_COUNT = 20;
+
     private final Connector connector;
     private final Handshake handshake;
     private final String nodeId;
@@ -41,7 +50,7 @@ public final class PublisherDirectory {
     private String clusterId = "";
     private List<String> listedAddresses = List.of();
 
-    /** {@code changeListener} runs after a publisher's status has changed or was lost. */
+    /** {@code changeListener} runs after a publisher's status has changed or was lost, and when a standby's lag has lasted. */
     public PublisherDirectory(
             Connector connector, Credentials credentials, String nodeId, boolean isPublisher, Runnable changeListener) {
         this.connector = connector;
@@ -77,8 +86,7 @@ public final class PublisherDirectory {
     public @Nullable ResidentSetStatus findResidentSet() {
         return entryByAddress.values().stream()
                 .filter(entry -> entry.status != null && entry.status.active())
-                .max(Comparator.comparing(
-                        entry -> Objects.requireNonNull(entry.status).history().selectLatest()))
+                .max(Comparator.comparing(Entry::getEpoch))
                 .map(entry -> Objects.requireNonNull(entry.connection).getResidentSet())
                 .orElse(null);
     }
@@ -99,15 +107,60 @@ public final class PublisherDirectory {
         return entryByAddress.values().stream().anyMatch(entry -> entry.status == null && entry.lastFailure == null);
     }
 
-    /** Returns a ready publisher of the highest epoch, if possible one without lag. Rendezvous hashing spreads the nodes over them. */
-    public @Nullable String selectAddress(Predicate<PublisherStatus> filter) {
-        return entryByAddress.values().stream()
+    /** Returns the ready active publisher of the highest epoch, other than {@code excludedInstanceId}. */
+    public @Nullable String selectActiveAddress(@Nullable Long excludedInstanceId) {
+        return selectByHash(listCurrentEntries(
+                status -> status.active() && !Objects.equals(excludedInstanceId, status.instanceId())));
+    }
+
+    /** Returns this node's among {@link #listSourceAddresses}. Rendezvous hashing spreads the nodes over them. */
+    public @Nullable String selectSourceAddress() {
+        return selectByHash(listSources());
+    }
+
+    /** Returns the publishers that should serve subscribers. */
+    public List<String> listSourceAddresses() {
+        return listSources().stream().map(entry -> entry.address).toList();
+    }
+
+    private List<Entry> listSources() {
+        List<Entry> entries = listCurrentEntries(_ -> true);
+        List<Entry> standbys =
+                entries.stream().filter(entry -> !entry.getStatus().active()).toList();
+        if (standbys.size() < MIN_EXCLUSIVE_STANDBY_COUNT) {
+            return preferEntries(entries, entry -> !entry.getStatus().lagging());
+        }
+        // If most standbys lag, the active publisher is the likely cause, and the others are about to lag too.
+        boolean isLagCommon = 2
+                        * standbys.stream()
+                                .filter(entry -> entry.getStatus().lagging())
+                                .count()
+                > standbys.size();
+        return preferEntries(
+                standbys,
+                entry -> !entry.getStatus().lagging()
+                        || (isLagCommon && entry.lagTickCount < MAX_COMMON_LAG_TICK_COUNT));
+    }
+
+    /** Returns the ready publishers that pass {@code filter}, and have the highest epoch among those. */
+    private List<Entry> listCurrentEntries(Predicate<PublisherStatus> filter) {
+        List<Entry> ready = entryByAddress.values().stream()
                 .filter(entry -> entry.status != null && entry.status.ready() && filter.test(entry.status))
-                .max(Comparator.comparing((Entry entry) ->
-                                Objects.requireNonNull(entry.status).history().selectLatest())
-                        .thenComparing(
-                                entry -> !Objects.requireNonNull(entry.status).lagging())
-                        .thenComparingLong(entry -> entry.weight))
+                .toList();
+        return ready.stream()
+                .filter(entry ->
+                        ready.stream().allMatch(other -> entry.getEpoch().compareTo(other.getEpoch()) >= 0))
+                .toList();
+    }
+
+    private static List<Entry> preferEntries(List<Entry> entries, Predicate<Entry> filter) {
+        List<Entry> preferred = entries.stream().filter(filter).toList();
+        return preferred.isEmpty() ? entries : preferred;
+    }
+
+    private static @Nullable String selectByHash(List<Entry> entries) {
+        return entries.stream()
+                .max(Comparator.comparingLong(entry -> entry.weight))
                 .map(entry -> entry.address)
                 .orElse(null);
     }
@@ -115,6 +168,9 @@ public final class PublisherDirectory {
     public void handleTick() {
         entryByAddress.values().removeIf(Entry::isObsolete);
         entryByAddress.values().forEach(Entry::handleTick);
+        if (entryByAddress.values().stream().anyMatch(entry -> entry.lagTickCount == MAX_COMMON_LAG_TICK_COUNT)) {
+            changeListener.run();
+        }
     }
 
     /** Connects to the addresses that have no connection. */
@@ -141,12 +197,21 @@ public final class PublisherDirectory {
         private @Nullable PublisherStatus status;
         private @Nullable String lastFailure;
         private int unreachableTickCount;
+        private int lagTickCount;
 
         Entry(String address) {
             this.address = address;
             weight = Hashing.murmur3_128()
                     .hashString(nodeId + ' ' + address, UTF_8)
                     .asLong();
+        }
+
+        PublisherStatus getStatus() {
+            return Objects.requireNonNull(status);
+        }
+
+        History.Epoch getEpoch() {
+            return getStatus().history().selectLatest();
         }
 
         boolean isObsolete() {
@@ -157,6 +222,7 @@ public final class PublisherDirectory {
 
         void handleTick() {
             unreachableTickCount = status == null ? unreachableTickCount + 1 : 0;
+            lagTickCount = status != null && status.lagging() ? lagTickCount + 1 : 0;
             if (connection == null) {
                 openConnection();
             } else {

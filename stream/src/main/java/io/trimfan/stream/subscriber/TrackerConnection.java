@@ -31,7 +31,7 @@ public final class TrackerConnection {
 
     /** Opens, moves or closes the connection. */
     public void updateConnection(boolean isNeeded) {
-        String newAddress = isNeeded ? directory.selectAddress(PublisherStatus::active) : null;
+        String newAddress = isNeeded ? directory.selectActiveAddress(null) : null;
         if (!Objects.equals(address, newAddress)) {
             closeConnection();
             address = newAddress;
