@@ -76,6 +76,7 @@ public final class ScoreHandler {
         long sendDelayNanos = SendDelay.getDelayNanos(call.getChannel());
         Permit permit = service.tryAdmit();
         if (permit == null) {
+            DelayReporter.of(call.getChannel()).recordRefusal();
             return OVERLOADED;
         }
         permit.recordSocketWait(SocketWait.getWaitNanos(call.getChannel()));
@@ -108,6 +109,10 @@ public final class ScoreHandler {
         return service.score(query, permit)
                 .thenApplyAsync(
                         result -> {
+                            DelayReporter.of(call.getChannel())
+                                    .recordResponse(
+                                            permit.getAdmissionNanos(),
+                                            query.timeout().toNanos());
                             checkDeadline(permit, HttpData.empty());
                             ScoreReply reply = ScoreReply.of(arguments, result, service.getTopology(), List.of());
                             HttpData response = codec.encodeScoreResponse(

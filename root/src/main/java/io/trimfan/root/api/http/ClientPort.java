@@ -21,6 +21,7 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.root.admission.MemoryBudget;
 import io.trimfan.root.admission.RootMemory;
 import io.trimfan.root.api.call.ApiLimits;
+import io.trimfan.root.api.call.DelayReporter;
 import io.trimfan.root.api.call.SendDelay;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -56,6 +57,7 @@ public final class ClientPort implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final Server server;
     private final StreamCalls streamCalls = new StreamCalls();
+    private final DelayReporter delayReporter = new DelayReporter();
     private volatile boolean draining;
 
     /** The calls that bypass Armeria, which would abort them when it stops. So the last of them stops it. */
@@ -134,6 +136,7 @@ public final class ClientPort implements AutoCloseable {
             server = builder.build();
             server.serviceConfigs().forEach(streamCalls::addEndpoint);
             server.start().join();
+            delayReporter.startSampling(eventLoops);
         } catch (RuntimeException e) {
             var _ = eventLoops.shutdownGracefully();
             throw new TrimfanException(
@@ -170,12 +173,14 @@ public final class ClientPort implements AutoCloseable {
                     ConnectionAge.registerConnection(pipeline.channel(), maxConnectionAge);
                     listeners.add(pipeline.channel().parent());
                     SendDelay.registerConnection(pipeline);
+                    delayReporter.registerConnection(pipeline.channel());
                     StreamDispatcher.registerConnection(pipeline, streamCalls);
                     UnsentResponses.registerConnection(pipeline.channel(), responseBudget);
                 })
                 .decorator((delegate, context, request) -> {
                     Exchange exchange = new ArmeriaExchange(context);
                     UnsentResponses.reserveCall(exchange);
+                    exchange.addResponseHeader(DelayReporter.DELAY_HEADER, delayReporter.formatDelayHeader());
                     if (mustEndConnection(exchange.getChannel())) {
                         // Once the server is stopping, the end of this duration aborts the calls in progress.
                         var _ = context.initiateConnectionShutdown(ABORT_TIMEOUT);

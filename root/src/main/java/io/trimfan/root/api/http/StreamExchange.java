@@ -14,6 +14,7 @@ import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
+import io.trimfan.root.api.call.DelayReporter;
 import io.trimfan.root.api.call.EncodedResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -81,12 +82,17 @@ final class StreamExchange implements Exchange {
 
     private ChannelFuture writeFrames(EncodedResponse response) {
         boolean hasOnlyHeaders = response.headers().isEndOfStream();
+        DelayReporter reporter = DelayReporter.of(context.channel());
+        responseHeaders.add(DelayReporter.DELAY_HEADER, reporter.formatDelayHeader());
         ChannelFuture headersWritten = writeHeaders(response.headers(), responseHeaders, hasOnlyHeaders);
         if (hasOnlyHeaders) {
             return headersWritten;
         }
         var _ = encoder.writeData(context, streamId, response.content().byteBuf(), 0, false, context.newPromise());
-        return writeHeaders(response.trailers(), createHeaders(), true);
+        return writeHeaders(
+                response.trailers(),
+                createHeaders().add(DelayReporter.ORCA_TRAILER, reporter.formatOrcaTrailer()),
+                true);
     }
 
     private ChannelFuture writeHeaders(HttpHeaders source, Http2Headers target, boolean endsStream) {
