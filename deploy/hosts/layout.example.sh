@@ -23,6 +23,8 @@ publisher_hosts=(publisher{0..1})
 leaf_hosts=(leaf{0..39})
 leaves_per_host=2
 partition_count=40
+# With true, the pool assigns the leaves to the partitions by load. Stop the leaves before you change this, since their IDs change.
+leaf_pool=false
 
 # Each host's availability zone, such as ([registry0]=a [store0]=a [store1]=b [root0]=a). The registry's members and each shard's voters
 # then need different zones, unless allow_shared_zone is true.

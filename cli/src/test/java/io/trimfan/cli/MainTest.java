@@ -66,7 +66,7 @@ class MainTest {
             {port: 1, port: 2} | Duplicate field 'port'
             {port: null}       | 'port' is null
             {port: many}       | 'many' is not an int
-            {port: 7100}       | --partition
+            {port: 7100}       | --registry
             {port: [           | not valid YAML
             """)
     void invalidConfigurationIsRefused(String content, String expectedMessage) throws IOException {

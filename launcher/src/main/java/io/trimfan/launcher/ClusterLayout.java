@@ -47,6 +47,10 @@ record ClusterLayout(ClusterSpec spec, List<Node> nodes, Set<ProxiedLink> proxie
         for (NodeRole role : List.of(NodeRole.REGISTRY, NodeRole.FEATURE_STORE, NodeRole.PUBLISHER, NodeRole.ROOT)) {
             spec.listNodeIds(role).forEach(id -> nodes.add(allocateNode(id, role, null, ports::allocatePort)));
         }
+        if (spec.pooled()) {
+            spec.listNodeIds(NodeRole.LEAF)
+                    .forEach(id -> nodes.add(allocateNode(id, NodeRole.LEAF, null, ports::allocatePort)));
+        }
         for (String partition : spec.listPartitions()) {
             spec.listLeafIds(partition)
                     .forEach(id -> nodes.add(allocateNode(id, NodeRole.LEAF, partition, ports::allocatePort)));

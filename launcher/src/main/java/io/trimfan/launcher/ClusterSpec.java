@@ -18,11 +18,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a local cluster consists of.
  *
+ * @param pooled whether the pool assigns the leaves, so that {@code replicaCount} is only the mean
  * @param publisherCount null for the default of {@link #countPublishers}
  * @param zones which the nodes of each role take in rotation; empty for none
  * @param arguments further command-line arguments by role, which override the launcher's
@@ -33,6 +35,7 @@ public record ClusterSpec(
         Path directory,
         int partitionCount,
         int replicaCount,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pooled,
         int rootCount,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer publisherCount,
         StoreSpec featureStore,
@@ -90,8 +93,9 @@ public record ClusterSpec(
         return generateNames("p", 0, partitionCount);
     }
 
+    /** Returns the leaves that are fixed to {@code partition}. */
     public List<String> listLeafIds(String partition) {
-        return generateNames(partition + "-", 0, replicaCount);
+        return generateNames(partition + "-", 0, pooled ? 0 : replicaCount);
     }
 
     public List<String> listNodeIds(NodeRole role) {
@@ -101,9 +105,11 @@ public record ClusterSpec(
                 generateNames("store-", 1, featureStore instanceof StoreSpec.Replicated store ? store.countNodes() : 0);
             case PUBLISHER -> generateNames("publisher-", 1, countPublishers());
             case LEAF ->
-                listPartitions().stream()
-                        .flatMap(partition -> listLeafIds(partition).stream())
-                        .toList();
+                pooled
+                        ? generateNames("leaf-", 0, partitionCount * replicaCount)
+                        : listPartitions().stream()
+                                .flatMap(partition -> listLeafIds(partition).stream())
+                                .toList();
             case ROOT -> generateNames("r", 0, rootCount);
         };
     }
@@ -111,7 +117,18 @@ public record ClusterSpec(
     /** A shard's voters and a partition's leaves are consecutive, so the rotation spreads them. */
     @Nullable
     String findZone(Node node) {
-        return zones.isEmpty() ? null : zones.get(listNodeIds(node.role()).indexOf(node.id()) % zones.size());
+        return findZone(node.role(), node.id());
+    }
+
+    private @Nullable String findZone(NodeRole role, String nodeId) {
+        return zones.isEmpty() ? null : zones.get(listNodeIds(role).indexOf(nodeId) % zones.size());
+    }
+
+    /** Returns the nodes of every role in {@code zone}. */
+    public List<String> listZoneNodeIds(String zone) {
+        return Stream.of(NodeRole.values())
+                .flatMap(role -> listNodeIds(role).stream().filter(id -> zone.equals(findZone(role, id))))
+                .toList();
     }
 
     /** By default, a cluster whose roots reuse rows has an active publisher and a standby. On loopback, {@code auto} means off. */
@@ -142,6 +159,7 @@ public record ClusterSpec(
                 directory,
                 partitionCount,
                 replicaCount,
+                pooled,
                 rootCount,
                 publisherCount,
                 featureStore,
@@ -170,6 +188,7 @@ public record ClusterSpec(
         private final int partitionCount;
         private final Map<NodeRole, List<String>> arguments = new EnumMap<>(NodeRole.class);
         private int replicaCount = 2;
+        private boolean pooled;
         private int rootCount = 1;
         private @Nullable Integer publisherCount;
         private StoreSpec featureStore = new StoreSpec.Sqlite();
@@ -186,6 +205,12 @@ public record ClusterSpec(
         @CanIgnoreReturnValue
         public Builder replicaCount(int replicaCount) {
             this.replicaCount = replicaCount;
+            return this;
+        }
+
+        @CanIgnoreReturnValue
+        public Builder pooled(boolean pooled) {
+            this.pooled = pooled;
             return this;
         }
 
@@ -242,6 +267,7 @@ public record ClusterSpec(
                     directory,
                     partitionCount,
                     replicaCount,
+                    pooled,
                     rootCount,
                     publisherCount,
                     featureStore,

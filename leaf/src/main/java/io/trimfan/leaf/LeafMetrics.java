@@ -12,6 +12,7 @@ import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.RejectionReason;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A leaf's counters. */
 public final class LeafMetrics {
@@ -22,6 +23,9 @@ public final class LeafMetrics {
     private final Counter protocolErrors;
     private final Map<RejectionReason, Counter> rejections = new EnumMap<>(RejectionReason.class);
     private final VersionMeters<VersionCounters> versionCounters;
+
+    private final LongAdder frameCount = new LongAdder();
+    private final LongAdder scoringNanos = new LongAdder();
 
     private record VersionCounters(
             Counter requests,
@@ -68,6 +72,17 @@ public final class LeafMetrics {
         counters.requests.increment();
         counters.candidates.increment(rowCount);
         counters.seconds.increment(elapsedNanos / 1e9);
+        frameCount.increment();
+        scoringNanos.add(elapsedNanos);
+    }
+
+    /** Returns the number of frames that any version has scored. */
+    public long getFrameCount() {
+        return frameCount.sum();
+    }
+
+    long getScoringNanos() {
+        return scoringNanos.sum();
     }
 
     void recordStrings(ModelVersion name, String featureName, int stringCount, int unseenCount) {

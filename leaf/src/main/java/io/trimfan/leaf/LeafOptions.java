@@ -4,10 +4,12 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import io.trimfan.core.deployment.Names;
 import io.trimfan.node.NodeOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of a leaf.
  *
+ * @param partition null for a leaf of the pool
  * @param adminPort the port of the metrics and health endpoints
  * @param relayPort the port at which other leaves load tables from this one
  * @param rowCacheBytes the limit of the tables of resident rows
@@ -16,14 +18,16 @@ import io.trimfan.node.NodeOptions;
  */
 public record LeafOptions(
         NodeOptions node,
-        String partition,
+        @Nullable String partition,
         int adminPort,
         int relayPort,
         long rowCacheBytes,
         boolean allowsRowReuse,
         boolean expectsRowReuse) {
     public LeafOptions {
-        Names.checkName("partition", partition);
+        if (partition != null) {
+            Names.checkName("partition", partition);
+        }
         if (rowCacheBytes <= 0) {
             throw invalidArgument("row-cache-megabytes=%d, expected at least 1", rowCacheBytes >> 20);
         }

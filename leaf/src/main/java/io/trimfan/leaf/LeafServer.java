@@ -1,13 +1,20 @@
 package io.trimfan.leaf;
 
+import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.BackgroundPriority;
+import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.pool.Assignments;
+import io.trimfan.core.pool.LeafReport;
 import io.trimfan.leaf.table.FixedTables;
 import io.trimfan.leaf.table.ResidentTables;
 import io.trimfan.leaf.table.StreamBudget;
@@ -22,17 +29,20 @@ import io.trimfan.resident.table.TableMemory;
 import io.trimfan.stream.StreamClient;
 import io.trimfan.stream.relay.RelayServer;
 import io.trimfan.transport.Connector;
-import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.SignatureCodec;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,8 +65,12 @@ public final class LeafServer implements AutoCloseable {
     private final AdminServer adminServer;
     private final EventLoops eventLoops;
     private final RegistryClient registry;
+    private final EventLoopScheduler scheduler;
+    private final LeafPlacement placement;
+    private final Set<Long> scorerThreadIds = ConcurrentHashMap.newKeySet();
     private volatile boolean expectsRowReuse;
-    private volatile @Nullable ModelManager models;
+    private volatile boolean isSpare;
+    private volatile @Nullable HostAndPort address;
     private volatile @Nullable LeafRecord publishedRecord;
     private volatile @Nullable RootWait rootWait;
     // Only loaderThread accesses these.
@@ -92,57 +106,70 @@ public final class LeafServer implements AutoCloseable {
                     .toString();
             streamScheduler.execute(() -> stream.enableRelay(relay, relayAddress));
         }
-        tables = new ResidentTables(streamScheduler, stream, tableMemory, budget, options.partition(), meterRegistry);
+        tables = new ResidentTables(
+                streamScheduler, stream, tableMemory, budget, nullToEmpty(options.partition()), meterRegistry);
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());
+        eventLoops
+                .getSchedulers()
+                .forEach(each -> each.execute(
+                        () -> scorerThreadIds.add(Thread.currentThread().threadId())));
+        scheduler = eventLoops.getSchedulers().getFirst();
         registry = RegistryClient.connect(node.registry(), node.credentials());
+        placement = new LeafPlacement(
+                node.id(),
+                scheduler,
+                this::watchPartition,
+                this::loadModel,
+                options.allowsRowReuse() ? tables : new FixedTables(Map.of()),
+                tableMemory);
     }
 
-    /** Blocks until the registry has been read, then starts listening and loading. */
+    /** Blocks until the leaf has a partition and has read the registry, then starts listening. */
     public void start() {
-        CompletableFuture<ModelManager> createdManager = new CompletableFuture<>();
-        registry.watchPartition(options.partition(), state -> {
-            tables.setPublishers(state.clusterId(), state.publishers());
-            if (options.allowsRowReuse() && !state.publishers().isEmpty()) {
-                expectsRowReuse = true;
-            }
-            if (!createdManager.isDone()) {
-                LeafIdentity identity = new LeafIdentity(state.clusterId(), options.partition(), node.id());
-                createdManager.complete(new ModelManager(
-                        identity,
-                        eventLoops.getSchedulers().getFirst(),
-                        this::loadModel,
-                        options.allowsRowReuse() ? tables : new FixedTables(Map.of())));
-            }
-            createdManager.join().updateDesiredState(DesiredState.of(state, options.partition()));
-        });
-
-        logger.info("Reading the registry at {}", node.registry());
-        ModelManager manager = createdManager.join();
         OldGenerationCollector.startThread(this::collectGarbage);
-        models = manager;
+        LeafReport initialReport = LeafReport.createInitial(
+                node.id(),
+                node.resolveAdvertisedAddress(0).getHost(),
+                node.zone(),
+                node.threadCount(),
+                options.partition() == null);
+        LeafReporter reporter =
+                new LeafReporter(initialReport, scheduler, placement, this::readCounters, registry::reportLeaf);
+        Gauge.builder("trimfan.leaf.utilization", reporter::getUtilization).register(meterRegistry);
+        Gauge.builder("trimfan.leaf.moving", () -> placement.isMoving() ? 1 : 0).register(meterRegistry);
+        CompletableFuture<ModelManager> firstManager = new CompletableFuture<>();
+        placement.setListener(() -> {
+            reporter.updateStatus();
+            ModelManager manager = placement.findManager();
+            if (manager != null) {
+                firstManager.complete(manager);
+                publishState();
+            }
+        });
+        logger.info("Reading the registry at {}", node.registry());
+        if (options.partition() == null) {
+            registry.joinPool(this::followAssignments, new CostEstimator(registry, memory)::estimateMicros);
+        } else {
+            placement.assignPartition(options.partition());
+        }
+        firstManager.join();
         int port = LinkServer.listen(
                 eventLoops,
                 node.bindAddress(),
                 node.credentials().getTls(),
-                () -> new LeafSession(manager, rows, roots, CatalogSource.of(registry), node.credentials(), metrics));
-
-        Runnable publisher = () -> publishRecord(manager.getState(), node.resolveAdvertisedAddress(port));
-        manager.addListener(publisher);
-        manager.addListener(() -> {
-            DesiredState adopted = manager.getState().desiredState();
-            registry.checkAdoptedRecords(adopted.topology(), adopted.deployment(), adopted.digests());
-        });
-        eventLoops.getSchedulers().getFirst().execute(publisher);
+                () -> new LeafSession(
+                        getManager(), rows, roots, CatalogSource.of(registry), node.credentials(), metrics));
+        address = node.resolveAdvertisedAddress(port);
+        scheduler.execute(this::publishState);
     }
 
     /** Tells the roots to stop sending, answers the frames already on their way, and stops. */
     @Override
     public void close() {
-        ModelManager manager = models;
-        if (manager != null && manager.getState().activeModel() != null) {
-            manager.stopServing();
+        if (isServing()) {
+            placement.stopServing();
             Uninterruptibles.sleepUninterruptibly(ModelManager.DRAIN_PERIOD);
         }
         registry.close();
@@ -152,10 +179,46 @@ public final class LeafServer implements AutoCloseable {
         adminServer.close();
     }
 
+    /** A leaf without an assignment keeps its partition, so serving never depends on the pool's controller. */
+    private void followAssignments(Assignments assignments) {
+        isSpare = assignments.spareLeafIds().contains(node.id());
+        String partition = assignments.partitionByLeaf().get(node.id());
+        if (partition != null) {
+            placement.assignPartition(partition);
+        }
+    }
+
+    private Runnable watchPartition(String partition, Consumer<ClusterState> listener) {
+        return registry.watchPartition(partition, state -> {
+            tables.setPublishers(state.clusterId(), state.publishers());
+            if (options.allowsRowReuse() && !state.publishers().isEmpty()) {
+                expectsRowReuse = true;
+            }
+            listener.accept(state);
+        });
+    }
+
+    private LeafReporter.Counters readCounters() {
+        long cpuNanos = scorerThreadIds.stream()
+                .mapToLong(ManagementFactory.getThreadMXBean()::getThreadCpuTime)
+                .sum();
+        return new LeafReporter.Counters(metrics.getFrameCount(), metrics.getScoringNanos(), cpuNanos);
+    }
+
+    private ModelManager getManager() {
+        return requireNonNull(placement.findManager());
+    }
+
+    private boolean isServing() {
+        ModelManager manager = placement.findManager();
+        return manager != null && manager.getState().activeModel() != null;
+    }
+
     private boolean isReady() {
         LeafRecord current = publishedRecord;
         RootWait wait = rootWait;
-        return current != null && current.ready() && (current.model() == null || (wait != null && wait.isDone()));
+        return isSpare
+                || (current != null && current.ready() && (current.model() == null || (wait != null && wait.isDone())));
     }
 
     private void collectGarbage() {
@@ -165,8 +228,7 @@ public final class LeafServer implements AutoCloseable {
     private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    ModelManager manager = models;
-                    if (manager != null && manager.getState().activeModel() != null) {
+                    if (isServing()) {
                         BackgroundPriority.applyToCurrentThread();
                     }
                     memory.checkAllocation(registry.estimateFetchBytes(name.model(), name.version()));
@@ -200,19 +262,31 @@ public final class LeafServer implements AutoCloseable {
         }
     }
 
-    private void publishRecord(ServingState state, HostAndPort address) {
+    private void publishState() {
+        ModelManager manager = getManager();
+        String partition = manager.getIdentity().partition();
+        tables.setPartition(partition);
+        DesiredState adopted = manager.getState().desiredState();
+        registry.checkAdoptedRecords(adopted.topology(), adopted.deployment(), adopted.digests());
+        HostAndPort boundAddress = address;
+        if (boundAddress != null) {
+            publishRecord(partition, manager.getState(), boundAddress);
+        }
+    }
+
+    private void publishRecord(String partition, ServingState state, HostAndPort boundAddress) {
         LoadedModel model = state.activeModel();
         Topology topology = state.desiredState().topology();
-        boolean idle =
-                topology.partitions().contains(options.partition()) && topology.findModel(options.partition()) == null;
-        String error = topology.partitions().contains(options.partition())
+        boolean idle = topology.partitions().contains(partition) && topology.findModel(partition) == null;
+        String error = topology.partitions().contains(partition)
                 ? state.error()
-                : "partition '%s' does not exist; 'trimfan partition add' creates it".formatted(options.partition());
+                : "partition '%s' does not exist; 'trimfan partition add' creates it".formatted(partition);
         LeafRecord current = new LeafRecord(
                 node.id(),
-                options.partition(),
-                address.toString(),
-                HostAndPort.fromParts(address.getHost(), adminServer.getPort()).toString(),
+                partition,
+                boundAddress.toString(),
+                HostAndPort.fromParts(boundAddress.getHost(), adminServer.getPort())
+                        .toString(),
                 model != null || idle,
                 model == null ? null : model.getName().model(),
                 model == null ? null : model.getName().version(),

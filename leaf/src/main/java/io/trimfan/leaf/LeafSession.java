@@ -101,6 +101,11 @@ public final class LeafSession implements MovableLinkListener {
             handleHello(message);
             return;
         }
+        if (message instanceof Ping && models.isRetired()) {
+            // The leaf has moved to another partition. A root keeps a replica for as long as it is connected.
+            getLink().close();
+            return;
+        }
         switch (message) {
             case ScoreRequest request -> handleRequest(request, frameLength, state);
             case Message.ObsoleteRequest request -> getLink().send(new Message.ObsoleteAnswer(request.requestId()));

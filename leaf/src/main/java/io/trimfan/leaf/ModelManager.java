@@ -80,6 +80,7 @@ public final class ModelManager {
     private Map<ModelVersion, String> digests = Map.of();
     private long releaseCount;
     private boolean withdrawn;
+    private volatile boolean retired;
     private volatile ServingState state = new ServingState(
             new DesiredState(Topology.EMPTY, null), null, null, List.of(), List.of(), TableState.EMPTY, null);
 
@@ -125,7 +126,13 @@ public final class ModelManager {
         scheduler.execute(() -> {
             withdrawn = true;
             reconcileModels();
+            scheduler.schedule(DRAIN_PERIOD.toNanos(), () -> retired = true);
         });
+    }
+
+    /** Whether the drain period after {@link #stopServing} has ended. */
+    boolean isRetired() {
+        return retired;
     }
 
     private void reconcileModels() {

@@ -29,7 +29,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -40,6 +42,27 @@ class RegistryClientTest {
     static final TestRegistry REGISTRY = new TestRegistry();
 
     private final List<ClusterState> states = new CopyOnWriteArrayList<>();
+
+    @Test
+    void deferralOfAPartitionEndsWithItsCommandOrWithTheRootsConnection() throws IOException {
+        new TopologyAdmin(REGISTRY.createCluster()).addPartitions(List.of("added"));
+        AtomicReference<Set<String>> deferred = new AtomicReference<>();
+        try (RegistryProxy proxy = REGISTRY.startProxy();
+                RegistryClient root = REGISTRY.connectThroughProxies(proxy)) {
+            root.watchCluster(state -> deferred.set(state.deferredPartitions()));
+            RegistryClient command = REGISTRY.connectClient();
+            new TopologyAdmin(command).deferPartitions(List.of("p0", "added"));
+            await().until(() -> Set.of("added").equals(deferred.get()));
+
+            proxy.setInterceptor(_ -> RegistryProxy.Action.DROP_REQUEST);
+            await().until(() -> deferred.get().isEmpty());
+            proxy.setInterceptor(_ -> RegistryProxy.Action.FORWARD);
+            await().until(() -> Set.of("added").equals(deferred.get()));
+
+            command.close();
+            await().until(() -> deferred.get().isEmpty());
+        }
+    }
 
     @Test
     void rootThatStartsBeforeClusterExistsSeesEveryKindOfChange() {

@@ -1,5 +1,6 @@
 package io.trimfan.registry;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterWatcher implements Watcher, AutoCloseable {
     private record Endpoints(List<LeafEndpoint> leaves) {}
 
+    private record TopologyZnodes(Topology topology, Set<String> deferredPartitions) {}
+
     private record Publishers(List<String> addresses) {}
 
     private record DeploymentWithDigests(Deployment deployment, Map<String, String> digests) {}
@@ -74,6 +77,9 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
                 task.requestRun();
             } else {
                 isSynchronized = false;
+                if (hasDeferredPartitions()) {
+                    task.requestRun();
+                }
             }
         });
         task.requestRun();
@@ -110,9 +116,22 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         task.requestRun();
     }
 
+    private boolean hasDeferredPartitions() {
+        ClusterState state = deliveredState;
+        return state != null && !state.deferredPartitions().isEmpty();
+    }
+
     private void refreshState() {
+        if (!session.isConnected() && hasDeferredPartitions()) {
+            // The command may end unnoticed, and a response must then list the partition if it lacks it.
+            deliverState(requireNonNull(deliveredState).withDeferredPartitions(Set.of()));
+        }
         ClusterState state = session.runOperation(this::readCheckedState);
         isSynchronized = true;
+        deliverState(state);
+    }
+
+    private void deliverState(ClusterState state) {
         if (!state.equals(deliveredState)) {
             listener.accept(state);
             deliveredState = state;
@@ -168,7 +187,12 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         String clusterId = (String) valueByPath.computeIfAbsent(
                 RegistryPaths.CLUSTER, _ -> reader.getCluster().clusterId());
         checkClusterId(znodes, clusterId);
-        Topology topology = getValue(RegistryPaths.TOPOLOGY, Topology.class, reader::getTopology);
+        TopologyZnodes topologyZnodes = getValue(
+                RegistryPaths.TOPOLOGY,
+                TopologyZnodes.class,
+                () -> new TopologyZnodes(
+                        reader.getTopology(), partition == null ? reader.listDeferredPartitions() : Set.of()));
+        Topology topology = topologyZnodes.topology();
         Map<String, DeploymentWithDigests> records = new HashMap<>();
         topology.modelByPartition().forEach((assignedPartition, model) -> {
             if (partition == null || partition.equals(assignedPartition)) {
@@ -200,7 +224,15 @@ final class ClusterWatcher implements Watcher, AutoCloseable {
         Catalog catalog = getValue(RegistryPaths.CATALOG, Catalog.class, reader::getCatalog);
         Endpoints endpoints =
                 getValue(RegistryPaths.ENDPOINTS, Endpoints.class, () -> new Endpoints(reader.listEndpoints()));
-        return new ClusterState(clusterId, catalog, topology, deployments, endpoints.leaves(), digests, publishers);
+        return new ClusterState(
+                clusterId,
+                catalog,
+                topology,
+                deployments,
+                endpoints.leaves(),
+                digests,
+                publishers,
+                topologyZnodes.deferredPartitions());
     }
 
     /**

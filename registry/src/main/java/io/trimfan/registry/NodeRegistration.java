@@ -26,7 +26,7 @@ final class NodeRegistration implements AutoCloseable {
             String path, Object record, @Nullable LeafEndpoint endpoint) {}
 
     /** Lets a recursive deletion of the chroot finish, which a record that reappears at once would fail. */
-    private static final long REPAIR_DELAY_MILLIS = 2000;
+    static final long REPAIR_DELAY_MILLIS = 2000;
 
     private final RegistrySession session;
     private final RetryingTask task = new RetryingTask("registry-registration", this::storeLatestEntry);

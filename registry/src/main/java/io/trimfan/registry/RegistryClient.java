@@ -1,14 +1,18 @@
 package io.trimfan.registry;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
+import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.core.deployment.Names;
 import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.pool.Assignments;
+import io.trimfan.core.pool.LeafReport;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.storage.BlobStore;
 import io.trimfan.registry.storage.ModelManifest;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +34,15 @@ import org.jspecify.annotations.Nullable;
 public final class RegistryClient implements AutoCloseable {
     private final RegistrySession session;
     private final NodeRegistration registration;
+    private final NodeRegistration reportRegistration;
+    private final List<Runnable> poolClosers = new CopyOnWriteArrayList<>();
     private final List<ClusterWatcher> watchers = new CopyOnWriteArrayList<>();
     private final List<StoreWatcher> storeWatchers = new CopyOnWriteArrayList<>();
 
     private RegistryClient(RegistrySession session) {
         this.session = session;
         registration = new NodeRegistration(session);
+        reportRegistration = new NodeRegistration(session);
     }
 
     /** Returns at once, and connects to {@code HOST:PORT,...[/CHROOT]} in the background. */
@@ -50,9 +58,30 @@ public final class RegistryClient implements AutoCloseable {
         watchers.add(new ClusterWatcher(session, null, listener));
     }
 
-    /** Like {@link #watchCluster}, with only the topology, the publishers and the deployment that {@code partition} serves. */
-    public void watchPartition(String partition, Consumer<ClusterState> listener) {
-        watchers.add(new ClusterWatcher(session, Names.checkName("partition", partition), listener));
+    /** Like {@link #watchCluster}, with only the topology, the publishers and the deployment that {@code partition} serves. Returns what ends the watch, without blocking. */
+    @CanIgnoreReturnValue
+    public Runnable watchPartition(String partition, Consumer<ClusterState> listener) {
+        ClusterWatcher watcher = new ClusterWatcher(session, Names.checkName("partition", partition), listener);
+        watchers.add(watcher);
+        return () -> {
+            watchers.remove(watcher);
+            Thread.startVirtualThread(watcher::close);
+        };
+    }
+
+    /**
+     * Calls {@code listener} with the pool's assignments, and lets this process become the pool's controller.
+     *
+     * @param costEstimator returns a version's cost per frame. It may block, and is called again if it throws.
+     */
+    public void joinPool(Consumer<Assignments> listener, ToDoubleFunction<ModelVersion> costEstimator) {
+        poolClosers.add(new AssignmentWatcher(session, listener)::close);
+        poolClosers.add(new PoolLeadership(session, costEstimator)::close);
+    }
+
+    /** Stores or updates this leaf's report. Never blocks. */
+    public void reportLeaf(LeafReport report) {
+        reportRegistration.updateRecord(RegistryPaths.toLeafReportPath(report.leafId()), report, null);
     }
 
     /**
@@ -139,6 +168,8 @@ public final class RegistryClient implements AutoCloseable {
     public void close() {
         watchers.forEach(ClusterWatcher::close);
         storeWatchers.forEach(StoreWatcher::close);
+        poolClosers.forEach(Runnable::run);
+        reportRegistration.close();
         registration.close();
         session.close();
     }

@@ -1,9 +1,12 @@
 package io.trimfan.bench.fault;
 
+import static com.google.common.collect.ImmutableListMultimap.toImmutableListMultimap;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.trimfan.bench.fault.FaultPlan.PlannedFault;
 import io.trimfan.bench.generator.Seeds;
@@ -12,11 +15,16 @@ import io.trimfan.bench.history.TrialClock;
 import io.trimfan.bench.monitor.CounterScraper;
 import io.trimfan.bench.workload.Event;
 import io.trimfan.bench.workload.Workload;
+import io.trimfan.core.TrimfanException;
+import io.trimfan.launcher.ClusterFile;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.Node;
 import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.ProxiedLink;
+import io.trimfan.registry.RegistryClient;
+import io.trimfan.registry.admin.RegisteredLeaf;
+import io.trimfan.registry.admin.TopologyAdmin;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -29,6 +37,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
 
 /** Owns a workload's cluster, applies its faults, and undoes each after its duration. Thread-safe. */
 public final class FaultInjector implements AutoCloseable {
@@ -47,6 +57,8 @@ public final class FaultInjector implements AutoCloseable {
     private final List<PlannedFault> pendingFaults;
     private final Multiset<String> killedNodes = HashMultiset.create();
     private final Multiset<String> pausedByFault = HashMultiset.create();
+    private ListMultimap<String, String> pooledLeafIds = ImmutableListMultimap.of();
+
     // By faults or steal events. Not guarded by this, which a restart may hold for seconds.
     private final Map<String, Integer> pauseCountByNode = new ConcurrentHashMap<>();
     private final long seed;
@@ -108,6 +120,9 @@ public final class FaultInjector implements AutoCloseable {
 
     /** Copies the disks with which nodes will later restart. Call it once, when the data is loaded. */
     public synchronized void beginRun() {
+        if (cluster.getSpec().pooled()) {
+            var _ = readPooledLeaves();
+        }
         pendingFaults.stream()
                 .filter(fault -> fault.event() instanceof Event.Kill kill && kill.disk() == Event.Disk.STALE)
                 .flatMap(fault -> fault.targets().stream())
@@ -122,11 +137,7 @@ public final class FaultInjector implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(event + " is not a pending event of the workload"));
         pendingFaults.remove(planned);
-        PlannedFault fault = planned.targetsActivePublisher()
-                ? findActivePublisher()
-                        .map(id -> planned.withTargets(List.of(id), cluster.getSpec()))
-                        .orElse(planned)
-                : planned;
+        PlannedFault fault = resolveTargets(planned);
         Consumer<String> endRecorder = log.recordStart(fault);
         for (String target : fault.targets()) {
             Recovery recovery = applyFault(fault, target);
@@ -162,6 +173,37 @@ public final class FaultInjector implements AutoCloseable {
                 .runPeriods(clock);
     }
 
+    private PlannedFault resolveTargets(PlannedFault planned) {
+        ClusterSpec spec = cluster.getSpec();
+        if (planned.targetsActivePublisher()) {
+            return findActivePublisher()
+                    .map(id -> planned.withTargets(List.of(id), spec))
+                    .orElse(planned);
+        }
+        if (planned.targetsPooledLeaves(spec) && planned.event() instanceof Event.DrawnFault event) {
+            ListMultimap<String, String> leafIds = readPooledLeaves();
+            RandomGenerator random = Seeds.createRandom(seed, "fault " + event.atSeconds(), 0);
+            return planned.withTargets(FaultPlan.drawTargets(event, spec, leafIds::get, random), spec);
+        }
+        return planned;
+    }
+
+    /** Returns the online leaves by partition. While a fault keeps the registry down, they are those of the last call. */
+    private synchronized ListMultimap<String, String> readPooledLeaves() {
+        ClusterFile file = cluster.getClusterFile();
+        try (RegistryClient registry = RegistryClient.connect(file.registry(), file.loadCredentials())) {
+            pooledLeafIds = new TopologyAdmin(registry)
+                    .listLeaves().stream()
+                            .filter(RegisteredLeaf::isOnline)
+                            .collect(toImmutableListMultimap(
+                                    leaf -> leaf.endpoint().partition(), RegisteredLeaf::getLeafId));
+            log.recordPooledLeaves(pooledLeafIds);
+        } catch (TrimfanException e) {
+            LoggerFactory.getLogger(FaultInjector.class).warn("Cannot read the leaves' partitions: {}", e.getMessage());
+        }
+        return pooledLeafIds;
+    }
+
     private Optional<String> findActivePublisher() {
         return cluster.getNodes(NodeRole.PUBLISHER).stream()
                 .map(Node::id)
@@ -174,11 +216,8 @@ public final class FaultInjector implements AutoCloseable {
 
     private Recovery applyFault(PlannedFault fault, String target) {
         return switch (fault.event()) {
-            case Event.Kill kill -> {
-                killedNodes.add(target);
-                cluster.killNode(target);
-                yield () -> restartNode(target, kill.disk());
-            }
+            case Event.Kill kill -> killNode(target, kill.disk());
+            case Event.LoseZone _ -> killNode(target, Event.Disk.INTACT);
             case Event.Pause _ -> {
                 pausedByFault.add(target);
                 setPaused(target, true);
@@ -190,9 +229,16 @@ public final class FaultInjector implements AutoCloseable {
         };
     }
 
+    private Recovery killNode(String id, Event.Disk disk) {
+        killedNodes.add(id);
+        cluster.killNode(id);
+        return () -> restartNode(id, disk);
+    }
+
     private static Optional<Duration> findDuration(Event.Fault event) {
         Optional<Double> seconds = switch (event) {
             case Event.Kill kill -> Optional.ofNullable(kill.restartAfterSeconds());
+            case Event.LoseZone loss -> Optional.ofNullable(loss.restartAfterSeconds());
             case Event.Pause pause -> Optional.of(pause.durationSeconds());
             case Event.Isolate isolate -> Optional.of(isolate.durationSeconds());
             case Event.Slow slow -> Optional.of(slow.durationSeconds());
@@ -245,6 +291,9 @@ public final class FaultInjector implements AutoCloseable {
 
     /** Returns the intervals in which a whole partition, a root, a store shard or every publisher could not serve. */
     public List<FaultInterval> getOutages() {
+        if (cluster.getSpec().pooled()) {
+            var _ = readPooledLeaves();
+        }
         return log.getOutages();
     }
 

@@ -1,8 +1,11 @@
 package io.trimfan.bench.fault;
 
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import com.google.common.collect.TreeRangeSet;
 import io.trimfan.bench.fault.FaultPlan.PlannedFault;
 import io.trimfan.bench.workload.Event;
@@ -32,6 +35,9 @@ final class FaultLog {
     private final InstantSource clock;
     private final List<Entry> entries = new ArrayList<>();
 
+    /** By partition, every leaf that it has had. So a move never excuses an incomplete response. */
+    private final SetMultimap<String, String> pooledLeafIds = TreeMultimap.create();
+
     FaultLog(ClusterSpec spec, double deadlineMillis, InstantSource clock) {
         this.spec = spec;
         this.deadlineMillis = deadlineMillis;
@@ -43,6 +49,10 @@ final class FaultLog {
         Entry entry = new Entry(fault, clock.instant(), new HashMap<>());
         entries.add(entry);
         return target -> recordEnd(entry, target);
+    }
+
+    synchronized void recordPooledLeaves(Multimap<String, String> leafIdsByPartition) {
+        pooledLeafIds.putAll(leafIdsByPartition);
     }
 
     private synchronized void recordEnd(Entry entry, String target) {
@@ -66,7 +76,11 @@ final class FaultLog {
     synchronized List<FaultInterval> getOutages() {
         List<FaultInterval> outages = new ArrayList<>();
         for (String partition : spec.listPartitions()) {
-            outages.addAll(findOutages("partition " + partition, spec.listLeafIds(partition), spec.replicaCount()));
+            List<String> leafIds =
+                    spec.pooled() ? List.copyOf(pooledLeafIds.get(partition)) : spec.listLeafIds(partition);
+            if (!leafIds.isEmpty()) {
+                outages.addAll(findOutages("partition " + partition, leafIds, leafIds.size()));
+            }
         }
         for (String id : spec.listNodeIds(NodeRole.ROOT)) {
             outages.addAll(findOutages("root " + id, List.of(id), 1));
@@ -111,6 +125,8 @@ final class FaultLog {
     private boolean preventsServing(Event.Fault fault) {
         return switch (fault) {
             case Event.Kill _, Event.Pause _ -> true;
+            // The other zones must take over, so it excuses no incomplete response.
+            case Event.LoseZone _ -> false;
             case Event.Slow slow -> slow.delayMillis() >= deadlineMillis;
             case Event.Isolate isolate
             when isolate.role() == Event.Role.PUBLISHER ->
@@ -129,6 +145,7 @@ final class FaultLog {
             case Event.Kill kill when kill.disk() == Event.Disk.INTACT -> "kill " + kill.role();
             case Event.Kill kill ->
                 "kill %s, %s disk".formatted(kill.role(), kill.disk().name().toLowerCase(Locale.ROOT));
+            case Event.LoseZone loss -> "lose zone " + loss.zone();
             case Event.Pause pause -> "pause " + pause.role();
             case Event.Slow slow -> "slow %s by %.0f ms".formatted(slow.role(), slow.delayMillis());
             case Event.Isolate isolate -> "isolate %s from %s".formatted(isolate.role(), isolate.from());

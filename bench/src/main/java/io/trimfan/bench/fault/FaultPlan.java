@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -29,7 +30,14 @@ record FaultPlan(List<PlannedFault> faults) {
 
         /** Whether the target is the publisher that is active when the fault starts. The drawn one is for when none is. */
         boolean targetsActivePublisher() {
-            return event.role() == Event.Role.PUBLISHER && event.count() == 1;
+            return event instanceof Event.DrawnFault drawn
+                    && drawn.role() == Event.Role.PUBLISHER
+                    && drawn.count() == 1;
+        }
+
+        /** Whether the targets are drawn only when the fault starts, from the leaves that the partitions then have. */
+        boolean targetsPooledLeaves(ClusterSpec spec) {
+            return spec.pooled() && event instanceof Event.DrawnFault drawn && drawn.role() == Event.Role.LEAF;
         }
 
         PlannedFault withTargets(List<String> newTargets, ClusterSpec spec) {
@@ -42,7 +50,13 @@ record FaultPlan(List<PlannedFault> faults) {
         List<PlannedFault> faults = new ArrayList<>();
         for (Event event : events) {
             if (event instanceof Event.Fault fault) {
-                List<String> targets = drawTargets(fault, spec, random);
+                List<String> targets = switch (fault) {
+                    case Event.LoseZone loss ->
+                        spec.listZoneNodeIds(spec.zones().get(loss.zone()));
+                    case Event.DrawnFault drawn
+                    when spec.pooled() && drawn.role() == Event.Role.LEAF -> spec.listNodeIds(NodeRole.LEAF);
+                    case Event.DrawnFault drawn -> drawTargets(drawn, spec, spec::listLeafIds, random);
+                };
                 faults.add(new PlannedFault(fault, targets, findAffectedLinks(fault, targets, spec)));
             }
         }
@@ -59,8 +73,12 @@ record FaultPlan(List<PlannedFault> faults) {
                 .collect(Collectors.toSet());
     }
 
-    private static List<String> drawTargets(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
-        List<String> candidates = new ArrayList<>(listCandidates(fault, spec, random));
+    static List<String> drawTargets(
+            Event.DrawnFault fault,
+            ClusterSpec spec,
+            Function<String, List<String>> leafIdSource,
+            RandomGenerator random) {
+        List<String> candidates = new ArrayList<>(listCandidates(fault, spec, leafIdSource, random));
         if (candidates.isEmpty()) {
             throw invalidArgument(
                     "the event with at_s=%s needs a process of role '%s' that the benchmark starts; pass %s",
@@ -77,16 +95,22 @@ record FaultPlan(List<PlannedFault> faults) {
         return candidates.stream().limit(fault.count()).sorted().toList();
     }
 
-    private static List<String> listCandidates(Event.Fault fault, ClusterSpec spec, RandomGenerator random) {
+    private static List<String> listCandidates(
+            Event.DrawnFault fault,
+            ClusterSpec spec,
+            Function<String, List<String>> leafIdSource,
+            RandomGenerator random) {
         Integer partition = fault.partition();
         if (partition != null) {
-            return spec.listLeafIds(Workload.getPartitionName(partition));
+            return leafIdSource.apply(Workload.getPartitionName(partition));
         }
         if (fault.role() != Event.Role.LEAF) {
             return spec.listNodeIds(toNodeRole(fault.role()));
         }
         return spec.listPartitions().stream()
-                .map(name -> spec.listLeafIds(name).get(random.nextInt(spec.replicaCount())))
+                .map(leafIdSource)
+                .filter(leafIds -> !leafIds.isEmpty())
+                .map(leafIds -> leafIds.get(random.nextInt(leafIds.size())))
                 .toList();
     }
 
@@ -99,7 +123,7 @@ record FaultPlan(List<PlannedFault> faults) {
 
     private static boolean affectsPeer(Event.Fault fault, String peerId, ClusterSpec spec) {
         return switch (fault) {
-            case Event.Kill _, Event.Pause _ -> false;
+            case Event.Kill _, Event.LoseZone _, Event.Pause _ -> false;
             case Event.Slow _ -> true;
             case Event.Isolate isolate ->
                 spec.listNodeIds(toNodeRole(isolate.from())).contains(peerId);

@@ -1,6 +1,7 @@
 package io.trimfan.bench.monitor;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Maps;
@@ -11,12 +12,16 @@ import io.trimfan.bench.monitor.Measurements.LeafInterval;
 import io.trimfan.launcher.NodeRole;
 import java.net.http.HttpClient;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Samples a cluster during one trial. Each node has its own virtual thread, so a paused node delays no other. */
 public final class ClusterMonitor {
@@ -27,6 +32,8 @@ public final class ClusterMonitor {
     // A scrape under load reads these at different times, so their ratio is exact only between scrapes of an idle root.
     private static final Set<String> WHOLE_RUN_SERIES =
             Set.of("trimfan_root_replies_total", "trimfan_root_resident_replies_total");
+
+    private static final Pattern LEAF_PARTITION = Pattern.compile("trimfan_leaf_info\\{.*partition=\"([^\"]+)");
 
     private static final int ROOT_PERIOD_SECONDS = 1;
     // A scrape costs a leaf as much CPU as dozens of requests, so leaves are scraped rarely and at different times.
@@ -48,6 +55,7 @@ public final class ClusterMonitor {
     private final Map<Integer, Double> responseCountBySecond = new TreeMap<>();
 
     private final Map<String, Measurements.LeafLoad> loadByLeaf = new TreeMap<>();
+    private final Map<String, String> partitionByLeaf = new HashMap<>();
     private double loadedBytes;
 
     private volatile double origin;
@@ -145,11 +153,17 @@ public final class ClusterMonitor {
     }
 
     private synchronized void addIncrease(MetricsEndpoint endpoint, CounterScraper.Increase increase) {
-        String partition = endpoint.partition();
+        String partition = findPartition(endpoint, increase);
         if (partition != null) {
+            String previousPartition = partitionByLeaf.put(endpoint.nodeId(), partition);
+            boolean hasMoved = !partition.equals(requireNonNullElse(previousPartition, endpoint.partition()));
+            if (hasMoved) {
+                loadByLeaf.remove(endpoint.nodeId());
+            }
             leafIntervals.add(new LeafInterval(
                     endpoint.nodeId(),
                     partition,
+                    hasMoved || increase.endValues().getOrDefault("trimfan_leaf_moving", 0.0) > 0,
                     increase.start(),
                     increase.end(),
                     increase.getValue(LEAF_RECEIVED_BYTES),
@@ -179,6 +193,16 @@ public final class ClusterMonitor {
         }
         addRate(increase, "trimfan_root_sent_bytes_total", sentBytesBySecond);
         addRate(increase, "trimfan_root_responses_total", responseCountBySecond);
+    }
+
+    /** Returns null for another role. A leaf of an earlier release does not name its partition, and cannot move. */
+    private static @Nullable String findPartition(MetricsEndpoint endpoint, CounterScraper.Increase increase) {
+        return increase.endValues().keySet().stream()
+                .map(LEAF_PARTITION::matcher)
+                .filter(Matcher::lookingAt)
+                .map(matcher -> matcher.group(1))
+                .findFirst()
+                .orElse(endpoint.partition());
     }
 
     private void addRate(CounterScraper.Increase increase, String series, Map<Integer, Double> rateBySecond) {

@@ -29,7 +29,8 @@ public final class CounterScraper {
      *
      * @param restarted whether the process is new, so that what its predecessor counted after {@code start} is lost
      */
-    record Increase(double start, double end, boolean restarted, Map<String, Double> bySeries) {
+    record Increase(
+            double start, double end, boolean restarted, Map<String, Double> bySeries, Map<String, Double> endValues) {
         double getValue(String series) {
             return bySeries.getOrDefault(series, 0.0);
         }
@@ -60,7 +61,7 @@ public final class CounterScraper {
                         : series,
                 restarted ? value : value - previousValues.getOrDefault(series, 0.0),
                 Double::sum));
-        Increase increase = new Increase(previousTime, BenchClock.getSeconds(), restarted, bySeries);
+        Increase increase = new Increase(previousTime, BenchClock.getSeconds(), restarted, bySeries, values);
         boolean isFirst = previousValues.isEmpty();
         if (isFirst) {
             firstValues = values;

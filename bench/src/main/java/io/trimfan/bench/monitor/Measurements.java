@@ -32,10 +32,11 @@ public record Measurements(
         }
     }
 
-    /** The increase of one leaf's counters between two scrapes. */
+    /** The increase of one leaf's counters between two scrapes. With {@code moving}, it held two partitions for part of that time. */
     public record LeafInterval(
             String leafId,
             String partition,
+            boolean moving,
             double start,
             double end,
             double receivedBytes,

@@ -54,7 +54,9 @@ final class LeafAudit {
         // A leaf may also have received requests that it did not answer, whose size the checker has not computed.
         double unansweredAllowance = (double) admittedCount / Math.max(1, kinds.count(Outcome.Kind.COMPLETE));
         ListMultimap<String, LeafInterval> intervalsByPartition = Multimaps.index(
-                Iterables.filter(measurements.leafIntervals(), this::isAfterWarmUp), LeafInterval::partition);
+                Iterables.filter(
+                        measurements.leafIntervals(), interval -> isAfterWarmUp(interval) && !interval.moving()),
+                LeafInterval::partition);
         Map<String, Double> ratioByLeaf = new TreeMap<>();
         for (int index = 0; index < trial.workload().partitionCount(); index++) {
             String partition = Workload.getPartitionName(index);
@@ -67,10 +69,13 @@ final class LeafAudit {
                     1, sumValues(intervals, LeafInterval::requiredBytes) / (checkedBytes * unansweredAllowance));
             String model = Workload.getModelName(trial.workload().getModelIndex(index));
             for (String leafId : Set.copyOf(Lists.transform(intervals, LeafInterval::leafId))) {
-                List<LeafInterval> steady = selectSteadyIntervals(leafId, model, disturbances);
+                List<LeafInterval> steady = selectSteadyIntervals(leafId, model, disturbances).stream()
+                        .filter(interval -> interval.partition().equals(partition))
+                        .toList();
                 double requiredBytes = sumValues(steady, LeafInterval::requiredBytes) / overstatement;
                 if (requiredBytes > 0) {
-                    ratioByLeaf.put(leafId, sumValues(steady, LeafInterval::receivedBytes) / requiredBytes);
+                    ratioByLeaf.merge(
+                            leafId, sumValues(steady, LeafInterval::receivedBytes) / requiredBytes, Math::max);
                 }
             }
         }
@@ -90,6 +95,11 @@ final class LeafAudit {
 
     private List<LeafInterval> selectSteadyIntervals(String leafId, String model, List<Interval> disturbances) {
         List<Interval> exclusions = new ArrayList<>(disturbances);
+        // A move changes the leaf's model. Its intervals' required bytes may belong to either partition.
+        intervalsByLeaf.get(leafId).stream()
+                .filter(LeafInterval::moving)
+                .map(interval -> new Interval("move", interval.start(), interval.end()))
+                .forEach(move -> exclusions.add(move.extendBy(Trial.PROPAGATION_LIMIT_SECONDS)));
         String version = ModelGenerator.INITIAL_VERSION;
         for (RolloutStep step : trial.history().steps()) {
             if (step.deployment().model().equals(model)

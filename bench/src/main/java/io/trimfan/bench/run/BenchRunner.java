@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Starts a workload's cluster on this machine, runs trials on it, and stops it. */
 public final class BenchRunner {
@@ -54,6 +55,10 @@ public final class BenchRunner {
     private static ClusterSpec createSpec(Workload workload, RunOptions options, Path directory) {
         ClusterSpec.Builder spec = ClusterSpec.builder(directory, workload.partitionCount())
                 .replicaCount(workload.replicaCount())
+                .pooled(workload.leafPool())
+                .zones(IntStream.range(0, workload.zoneCount())
+                        .mapToObj(index -> "zone-" + index)
+                        .toList())
                 .rootCount(workload.rootCount())
                 .cacheMegabytes(workload.rootCacheMegabytes())
                 .detached(options.keepRunning());

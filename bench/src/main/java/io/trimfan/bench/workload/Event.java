@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Promote.class, name = "promote"),
     @JsonSubTypes.Type(value = Event.Rollback.class, name = "rollback"),
     @JsonSubTypes.Type(value = Event.Kill.class, name = "kill"),
+    @JsonSubTypes.Type(value = Event.LoseZone.class, name = "lose_zone"),
     @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
     @JsonSubTypes.Type(value = Event.Isolate.class, name = "isolate"),
     @JsonSubTypes.Type(value = Event.Slow.class, name = "slow"),
@@ -67,8 +68,11 @@ public sealed interface Event {
         int model();
     }
 
+    /** A failure of processes. */
+    sealed interface Fault extends Event {}
+
     /** A failure of {@code count} processes of one role, drawn from the seed. */
-    sealed interface Fault extends Event {
+    sealed interface DrawnFault extends Fault {
         Role role();
 
         int count();
@@ -115,10 +119,21 @@ public sealed interface Event {
             @Nullable Integer partition,
             @JsonProperty("restart_after_s") @Nullable Double restartAfterSeconds,
             Disk disk)
-            implements Fault {
+            implements DrawnFault {
         public Kill {
             checkAtLeast("restart_after_s", requireNonNullElse(restartAfterSeconds, 0.0), 0);
             disk = requireNonNullElse(disk, Disk.INTACT);
+        }
+    }
+
+    /** SIGKILL for every node of the zone with index {@code zone}, then a restart if {@code restartAfterSeconds} is set. */
+    record LoseZone(
+            @JsonProperty(value = "at_s", required = true) double atSeconds,
+            @JsonProperty(required = true) int zone,
+            @JsonProperty("restart_after_s") @Nullable Double restartAfterSeconds)
+            implements Fault {
+        public LoseZone {
+            checkAtLeast("restart_after_s", requireNonNullElse(restartAfterSeconds, 0.0), 0);
         }
     }
 
@@ -131,7 +146,7 @@ public sealed interface Event {
 
             @JsonProperty(value = "duration_s", required = true)
             double durationSeconds)
-            implements Fault {
+            implements DrawnFault {
         public Pause {
             checkAtLeast("duration_s", durationSeconds, 0);
         }
@@ -147,7 +162,7 @@ public sealed interface Event {
 
             @JsonProperty(value = "duration_s", required = true)
             double durationSeconds)
-            implements Fault {
+            implements DrawnFault {
         public Isolate {
             checkAtLeast("duration_s", durationSeconds, 0);
         }
@@ -165,7 +180,7 @@ public sealed interface Event {
 
             @JsonProperty(value = "duration_s", required = true)
             double durationSeconds)
-            implements Fault {
+            implements DrawnFault {
         public Slow {
             checkAtLeast("delay_ms", delayMillis, 0);
             checkAtLeast("duration_s", durationSeconds, 0);

@@ -4,6 +4,7 @@ import static io.trimfan.bench.workload.Ranges.checkAtLeast;
 import static io.trimfan.bench.workload.Ranges.checkRange;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One workload file, as docs/benchmarks.md describes it. All data, models and requests derive from {@code seed}.
  *
+ * @param leafPool whether the pool assigns the leaves, so that {@code replicaCount} is only the mean
+ * @param zoneCount 0 for no zones
  * @param leafTableMegabytes the limit of each leaf's tables, or null for the default
  * @param events sorted by time; events with equal times keep the file's order
  */
@@ -40,6 +43,8 @@ public record Workload(
 
         int partitionCount,
         int replicaCount,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean leafPool,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int zoneCount,
         int rootCount,
         @JsonProperty(required = true) int rootCacheMegabytes,
         @Nullable Integer leafTableMegabytes,
@@ -58,6 +63,7 @@ public record Workload(
                 traffic.candidatesPerRequest().max());
         checkAtLeast("partition_count", partitionCount, 1);
         checkAtLeast("replica_count", replicaCount, 1);
+        checkAtLeast("zone_count", zoneCount, 0);
         checkAtLeast("root_count", rootCount, 1);
         checkAtLeast("root_cache_megabytes", rootCacheMegabytes, 0);
         if (leafTableMegabytes != null) {
@@ -72,7 +78,10 @@ public record Workload(
             }
             if (event instanceof Event.Rollout rollout) {
                 checkRange("model", rollout.model(), 0, Math.min(models.size(), partitionCount) - 1);
-            } else if (event instanceof Event.Fault fault) {
+            } else if (event instanceof Event.LoseZone loss) {
+                checkAtLeast("zone_count", zoneCount, 1);
+                checkRange("zone", loss.zone(), 0, zoneCount - 1);
+            } else if (event instanceof Event.DrawnFault fault) {
                 checkFault(fault, partitionCount);
             }
         }
@@ -124,6 +133,8 @@ public record Workload(
                 models,
                 partitionCount,
                 replicaCount,
+                leafPool,
+                zoneCount,
                 rootCount,
                 rootCacheMegabytes,
                 leafTableMegabytes,
@@ -154,13 +165,21 @@ public record Workload(
     /** Whether {@code other} differs at most in its labels, traffic and events, and in what only sizes a local cluster. */
     public boolean equalsExceptSchedule(Workload other) {
         List<String> ignoredKeys = List.of(
-                "name", "description", "traffic", "events", "replica_count", "root_count", "root_cache_megabytes");
+                "name",
+                "description",
+                "traffic",
+                "events",
+                "replica_count",
+                "leaf_pool",
+                "zone_count",
+                "root_count",
+                "root_cache_megabytes");
         ObjectNode document = Json.MAPPER.valueToTree(this);
         ObjectNode otherDocument = Json.MAPPER.valueToTree(other);
         return document.remove(ignoredKeys).equals(otherDocument.remove(ignoredKeys));
     }
 
-    private static void checkFault(Event.Fault fault, int partitionCount) {
+    private static void checkFault(Event.DrawnFault fault, int partitionCount) {
         checkAtLeast("count", fault.count(), 1);
         Integer partition = fault.partition();
         if (partition != null) {

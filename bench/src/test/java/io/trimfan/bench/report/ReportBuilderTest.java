@@ -140,7 +140,7 @@ class ReportBuilderTest {
 
     @Test
     void excessBytesFailUnlessAFaultExplainsThem() {
-        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));
+        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", false, 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));
         assertViolation("leaf p0-1 received 1.2");
         trial.faults.add(new Interval("slow", 38, 39));
         assertThat(trial.buildReport().violations()).isEmpty();
@@ -149,15 +149,23 @@ class ReportBuilderTest {
     @ParameterizedTest
     @CsvSource({"p0-1, 11, true", "p0-1, 9, false", "p0-0, 11, false"})
     void steadyStateResumes30SecondsAfterTheLeafChangesVersion(String canaryLeaf, double time, boolean passed) {
-        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));
+        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", false, 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));
         trial.steps.add(createStep(canaryLeaf, time, false));
+        assertThat(trial.buildReport().passed()).isEqualTo(passed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"p0-1, 11, true", "p0-1, 8, false", "p0-0, 11, false"})
+    void steadyStateResumes30SecondsAfterTheLeafMoves(String movedLeaf, double time, boolean passed) {
+        trial.leafIntervals.add(new LeafInterval("p0-1", "p0", false, 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));
+        trial.leafIntervals.add(new LeafInterval(movedLeaf, "p0", true, time, time + 1, 0, 0, 0));
         assertThat(trial.buildReport().passed()).isEqualTo(passed);
     }
 
     @Test
     void overstatedRequiredBytesDoNotHideExcessBytes() {
         trial.leafIntervals.add(
-                new LeafInterval("p0-1", "p0", 40, 41, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
+                new LeafInterval("p0-1", "p0", false, 40, 41, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
         assertViolation("received 1.200 times");
     }
 
@@ -166,7 +174,7 @@ class ReportBuilderTest {
         // To a leaf, a hedge through another root is a new request with required bytes of its own.
         for (String leafId : List.of("p0-0", "p0-1")) {
             trial.leafIntervals.add(
-                    new LeafInterval(leafId, "p0", 40, 41, FIFTH_OF_LEAF_BYTES, FIFTH_OF_LEAF_BYTES, 0));
+                    new LeafInterval(leafId, "p0", false, 40, 41, FIFTH_OF_LEAF_BYTES, FIFTH_OF_LEAF_BYTES, 0));
         }
         assertViolation("received 1.2");
     }
@@ -174,7 +182,7 @@ class ReportBuilderTest {
     @Test
     void requestsThatTheClientRepeatedDuringTheWarmUpAreNotSteadyState() {
         trial.leafIntervals.add(
-                new LeafInterval("p0-1", "p0", -5, -1, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
+                new LeafInterval("p0-1", "p0", false, -5, -1, 2 * FIFTH_OF_LEAF_BYTES, 2 * FIFTH_OF_LEAF_BYTES, 0));
 
         assertThat(trial.buildReport().bytes().worstLeafRatio()).isEqualTo(1);
     }

@@ -47,8 +47,8 @@ public final class TrialFixture {
         for (String leafId : List.of("p0-0", "p0-1")) {
             tally.scoreCountByLeaf().put(leafId, requestCount / 2);
             for (int second = 0; second < duration; second++) {
-                leafIntervals.add(
-                        new LeafInterval(leafId, "p0", second, second + 1, bytesPerSecond, bytesPerSecond, rate / 2));
+                leafIntervals.add(new LeafInterval(
+                        leafId, "p0", false, second, second + 1, bytesPerSecond, bytesPerSecond, rate / 2));
             }
         }
     }

@@ -16,6 +16,12 @@ final class NewClusterOptions extends NodeFlagOptions {
     @Option(names = "--replicas", paramLabel = "N", description = "Leaves per partition. Default: 2.")
     private int replicaCount = 2;
 
+    @Option(
+            names = "--pool",
+            description =
+                    "Start the leaves without partitions, so that costly models get more of them. --replicas is then the mean.")
+    private boolean pooled;
+
     @Option(names = "--roots", paramLabel = "N", description = "Roots. Default: 1.")
     private int rootCount = 1;
 
@@ -39,6 +45,7 @@ final class NewClusterOptions extends NodeFlagOptions {
     ClusterSpec toSpec(Path directory) {
         ClusterSpec.Builder spec = ClusterSpec.builder(directory, partitionCount)
                 .replicaCount(replicaCount)
+                .pooled(pooled)
                 .rootCount(rootCount)
                 .featureStore(findStoreSpec(featureStore).orElseGet(this::toExternalStore))
                 .cacheMegabytes(cacheMegabytes)

@@ -54,6 +54,7 @@ final class DeployCommand implements Runnable {
     public void run() {
         try (RegistryClient client = cluster.connectRegistry()) {
             Topology previous = new TopologyAdmin(client).getTopology();
+            new TopologyAdmin(client).deferPartitions(partitions);
             var change = preflight.applyChange(
                     cluster.readClusterFile(),
                     client,

@@ -19,10 +19,9 @@ public final class LeafCommand implements Callable<Integer> {
 
     @Option(
             names = "--partition",
-            required = true,
             paramLabel = "NAME",
-            description = "The partition that this leaf is a replica of.")
-    private String partition;
+            description = "The partition that this leaf is a replica of. Default: the pool chooses one, by load.")
+    private @Nullable String partition;
 
     @Option(
             names = "--admin-port",

@@ -96,7 +96,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private final Counter receivedBytes;
     private final Map<SignatureId, Version> versions = new LinkedHashMap<>();
     private final List<StreamedTable> tables = new ArrayList<>();
-    private final String partition;
+    private volatile String partition;
     private @Nullable TableCapacity capacity;
     private TableCapacity.Outlook outlook = TableCapacity.Outlook.REFUSED;
     private boolean hasPublishers;
@@ -136,6 +136,11 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     @Override
     public void setListener(Runnable stateListener) {
         listener = stateListener;
+    }
+
+    /** Sets the partition whose replicas the publishers compare this leaf's capacity with. */
+    public void setPartition(String newPartition) {
+        partition = newPartition;
     }
 
     /** See {@link RowStream#setPublishers}. */
@@ -263,7 +268,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private void updateCapacity(long nowNanos) {
         if (capacity == null) {
-            capacity = new TableCapacity(stream.openResidentSetChannel(), memory, partition, nowNanos);
+            capacity = new TableCapacity(stream.openResidentSetChannel(), memory, () -> partition, nowNanos);
         }
         List<StreamedTable> missingTables = versions.values().stream()
                 .flatMap(version -> version.failedTables.stream())

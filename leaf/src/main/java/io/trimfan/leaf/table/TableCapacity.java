@@ -9,6 +9,7 @@ import io.trimfan.stream.wire.LeafCapacity;
 import io.trimfan.stream.wire.ResidentSetStatus;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,13 +43,13 @@ final class TableCapacity {
 
     private final ResidentSetChannel channel;
     private final TableMemory memory;
-    private final String partition;
+    private final Supplier<String> partition;
     private int reportedCount = BlockHeader.MAX_ORDINAL_COUNT;
     private long reportNanos;
     private boolean requestsRoom;
     private long acceptanceDueNanos;
 
-    TableCapacity(ResidentSetChannel channel, TableMemory memory, String partition, long nowNanos) {
+    TableCapacity(ResidentSetChannel channel, TableMemory memory, Supplier<String> partition, long nowNanos) {
         this.channel = channel;
         this.memory = memory;
         this.partition = partition;
@@ -79,7 +80,7 @@ final class TableCapacity {
                 && (nowNanos - reportNanos >= REPORT_INTERVAL_NANOS || (count < reportedCount && !isAccepted))) {
             reportNanos = nowNanos;
             reportedCount = count;
-            channel.sendCapacity(new LeafCapacity(partition, memory.getLimitBytes(), count));
+            channel.sendCapacity(new LeafCapacity(partition.get(), memory.getLimitBytes(), count));
         }
         boolean hasShrunk = status != null && !status.shrinking();
         if (status != null && hasShrunk) {

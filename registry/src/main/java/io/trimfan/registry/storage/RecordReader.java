@@ -15,10 +15,13 @@ import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.Topology;
+import io.trimfan.core.pool.Assignments;
+import io.trimfan.core.pool.LeafReport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Typed reads of the registry's records. {@code find} returns null where {@code get} throws. */
@@ -60,6 +63,11 @@ public sealed class RecordReader permits Transaction {
 
     public Topology getTopology() {
         return requireNonNullElse(znodes.findRecord(RegistryPaths.TOPOLOGY, Topology.class), Topology.EMPTY);
+    }
+
+    /** See {@link RegistryPaths#toDeferralPath}. */
+    public Set<String> listDeferredPartitions() {
+        return Set.copyOf(znodes.listChildren(RegistryPaths.TOPOLOGY));
     }
 
     /** A command of an earlier release writes only the record of version 1, which then has the later revision. */
@@ -169,6 +177,15 @@ public sealed class RecordReader permits Transaction {
     /** Returns the records of those {@code leaves} that have a session. */
     public List<LeafRecord> findLeafRecords(List<LeafEndpoint> leaves) {
         return Registrations.findLeafRecords(znodes, leaves);
+    }
+
+    /** Returns the reports of the leaves that have a session. A leaf of an earlier release has none. */
+    public List<LeafReport> listLeafReports() {
+        return Registrations.listLeafReports(znodes);
+    }
+
+    public Assignments getAssignments() {
+        return Registrations.readAssignments(znodes);
     }
 
     public List<RootRecord> listRoots() {

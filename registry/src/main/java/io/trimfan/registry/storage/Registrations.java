@@ -8,8 +8,11 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.LeafRecord;
+import io.trimfan.core.deployment.Names;
 import io.trimfan.core.deployment.PublisherRecord;
 import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.core.pool.Assignments;
+import io.trimfan.core.pool.LeafReport;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -84,6 +87,35 @@ public final class Registrations {
                     return leaf;
                 },
                 Map.Entry::getKey);
+    }
+
+    static List<LeafReport> listLeafReports(Znodes znodes) {
+        Map<String, byte[]> dataByPath = znodes.findReadableData(listChildPaths(znodes, RegistryPaths.LEAVES).stream()
+                .filter(path -> path.startsWith(RegistryPaths.LEAF_REPORT_PREFIX))
+                .toList());
+        return parseValid(
+                dataByPath.entrySet(),
+                entry -> {
+                    LeafReport report = RecordCodec.decodeRecord(
+                            entry.getValue(), LeafReport.class, entry.getKey(), MAX_RECORD_SIZE);
+                    String expectedPath = RegistryPaths.toLeafReportPath(report.leafId());
+                    checkArgument(entry.getKey().equals(expectedPath), "its content belongs at %s", expectedPath);
+                    return report;
+                },
+                Map.Entry::getKey);
+    }
+
+    /** A malformed record counts as empty, so the controller replaces it with what the leaves serve. */
+    static Assignments readAssignments(Znodes znodes) {
+        byte[] data = znodes.findData(RegistryPaths.POOL_ASSIGNMENTS);
+        List<Assignments> parsed = data == null
+                ? List.of()
+                : parseValid(List.of(RegistryPaths.POOL_ASSIGNMENTS), path -> {
+                    Assignments assignments = RecordCodec.decodeRecord(data, Assignments.class, path, MAX_RECORD_SIZE);
+                    assignments.partitionByLeaf().values().forEach(name -> Names.checkName("partition", name));
+                    return assignments;
+                });
+        return parsed.isEmpty() ? Assignments.EMPTY : parsed.getFirst();
     }
 
     static List<RootRecord> listRoots(Znodes znodes) {

@@ -40,7 +40,20 @@ public final class RegistryPaths {
     /** No leaf ID starts with this. */
     static final String ZONE_PREFIX = "@zone@";
 
+    /** The pool's znodes are among the leaves' records, which nodes may create in a registry of any release. */
+    public static final String POOL_ASSIGNMENTS = LEAVES + "/@pool@assignments";
+
+    /** Ephemeral. Its owner runs the pool's controller. */
+    public static final String POOL_CONTROLLER = LEAVES + "/@pool@controller";
+
+    static final String LEAF_REPORT_PREFIX = LEAVES + "/@pool@report@";
+
     private RegistryPaths() {}
+
+    /** Ephemeral. It exists while a command deploys the partition's first model. */
+    public static String toDeferralPath(String partition) {
+        return TOPOLOGY + "/" + checkName("partition", partition);
+    }
 
     public static String toDeploymentPath(String model) {
         return DEPLOYMENTS + "/" + checkName("model name", model);
@@ -65,6 +78,11 @@ public final class RegistryPaths {
 
     public static String toLeafPath(String leafId) {
         return LEAVES + "/" + checkName("leaf ID", leafId);
+    }
+
+    /** Ephemeral. */
+    public static String toLeafReportPath(String leafId) {
+        return LEAF_REPORT_PREFIX + checkName("leaf ID", leafId);
     }
 
     public static String toRootPath(String rootId) {

@@ -133,7 +133,7 @@ public final class Znodes {
     }
 
     /** Like {@link #applyOperations}, but returns false if a znode to create exists or one to delete does not. */
-    boolean tryOperations(List<Op> operations) {
+    public boolean tryOperations(List<Op> operations) {
         return runCall(() -> {
             try {
                 zooKeeper.multi(operations);

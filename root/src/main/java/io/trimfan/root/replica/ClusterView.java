@@ -3,7 +3,9 @@ package io.trimfan.root.replica;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
@@ -19,6 +21,7 @@ import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.RegistryRecords;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +53,9 @@ public final class ClusterView {
 
     @GuardedBy("this")
     private final Multiset<Signature> signatures = HashMultiset.create();
+
+    @GuardedBy("this")
+    private final Set<String> servingPartitions = new HashSet<>();
 
     private volatile Consumer<DesiredState> leafStateListener = _ -> {};
     private volatile ClusterState registryState;
@@ -138,9 +144,30 @@ public final class ClusterView {
     @GuardedBy("this")
     private void publishRecords() {
         permittedVersions.updateDeployments(records.getTopology(), records.getDeployments());
-        topology = records.getTopology();
+        updateTopology();
         canaries.updateDeployments(records.getDeployments());
         listeners.forEach(Runnable::run);
+    }
+
+    /** Records that a leaf of {@code partition} has announced a version. */
+    synchronized void recordServingPartition(String partition) {
+        if (servingPartitions.add(partition)) {
+            updateTopology();
+        }
+    }
+
+    /** A deferred partition counts as having no model until a leaf serves it. */
+    @GuardedBy("this")
+    private void updateTopology() {
+        Topology latest = records.getTopology();
+        servingPartitions.retainAll(latest.modelByPartition().keySet());
+        Set<String> hidden = Sets.difference(registryState.deferredPartitions(), servingPartitions);
+        topology = hidden.isEmpty()
+                ? latest
+                : new Topology(
+                        latest.revision(),
+                        latest.partitions(),
+                        Maps.filterKeys(latest.modelByPartition(), partition -> !hidden.contains(partition)));
     }
 
     synchronized DesiredState getDesiredState(String partition) {

@@ -371,6 +371,9 @@ public final class LeafConnection implements LinkListener {
         latestSignature = getSignature(replacement);
         context.view().replaceSignature(getSignature(announcement), latestSignature);
         announcement = replacement;
+        if (replacement != null) {
+            context.view().recordServingPartition(identity.partition());
+        }
 
         if (!established) {
             established = true;

@@ -117,7 +117,8 @@ final class CheckedRequest {
         assertThat(timeline.lastSendNanos() - timeline.fanOutNanos())
                 .isBetween(0L, timeline.endNanos() - timeline.fanOutNanos());
         for (PartitionResult partition : result.results()) {
-            assertThat(partition.leafId()).startsWith(partition.partition() + "-");
+            assertThat(cluster.registry.partitionsByLeaf.get(partition.leafId()))
+                    .contains(partition.partition());
             assertThat(partition.model())
                     .isEqualTo(cluster.registry.getState().topology().findModel(partition.partition()));
             checkScores(partition, result);

@@ -213,13 +213,13 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     /** A relay's address is its leaf's ID. */
-    private RelayServer createRelay(SimulatedProcess process, MeterRegistry meters) {
+    RelayServer createRelay(SimulatedProcess process, MeterRegistry meters) {
         RelayServer server = new RelayServer(Credentials.NONE, meters.counter("trimfan.leaf.relayed.bytes")::increment);
         relays.put(process.name, new Relay(process, server));
         return server;
     }
 
-    private RowStream createStream(SimulatedProcess process, RelayServer relay) {
+    RowStream createStream(SimulatedProcess process, RelayServer relay) {
         StreamClient client =
                 new StreamClient(process, createPublisherConnector(process), Credentials.NONE, process.name);
         if (relay != null) {
@@ -405,7 +405,7 @@ final class SimulatedCluster implements AutoCloseable {
                         : CatalogReply.UNAVAILABLE);
     }
 
-    private CompletableFuture<LoadedModel> loadModel(SimulatedProcess process, ModelVersion name) {
+    CompletableFuture<LoadedModel> loadModel(SimulatedProcess process, ModelVersion name) {
         CompletableFuture<LoadedModel> result = new CompletableFuture<>();
         events.scheduleAfterMillis(random.nextInt(MAX_LOAD_MILLIS), () -> {
             if (!process.registryReachable) {

@@ -2,9 +2,12 @@ package io.trimfan.systemtest.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.Json;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.ColdStartRow;
@@ -56,6 +59,9 @@ final class SimulatedRegistry {
     private record Watcher(SimulatedProcess process, Consumer<ClusterState> listener) {}
 
     final Set<ModelVersion> corruptArtifacts = new HashSet<>();
+
+    /** Every partition that each leaf has registered for. */
+    final SetMultimap<String, String> partitionsByLeaf = HashMultimap.create();
 
     private final List<String> publishers = new ArrayList<>();
     private final EventQueue events;
@@ -214,13 +220,17 @@ final class SimulatedRegistry {
 
     void registerLeaf(LeafEndpoint endpoint) {
         leaves.put(endpoint.leafId(), endpoint);
+        partitionsByLeaf.put(endpoint.leafId(), endpoint.partition());
         notifyWatchers();
     }
 
-    /** Gives {@code listener} the current state at once, as a starting node waits for it. */
-    void watchState(SimulatedProcess process, Consumer<ClusterState> listener) {
-        watchers.add(new Watcher(process, listener));
+    /** Gives {@code listener} the current state at once, as a starting node waits for it. Returns what ends the watch. */
+    @CanIgnoreReturnValue
+    Runnable watchState(SimulatedProcess process, Consumer<ClusterState> listener) {
+        Watcher watcher = new Watcher(process, listener);
+        watchers.add(watcher);
         listener.accept(getState());
+        return () -> watchers.remove(watcher);
     }
 
     void notifyWatchers() {
