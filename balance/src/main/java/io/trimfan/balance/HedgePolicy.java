@@ -29,9 +29,13 @@ public final class HedgePolicy {
 
     /** Earns one hedge per {@code callsPerHedge} calls, and starts with {@code maxSavedHedgeCount}. */
     public HedgePolicy(int callsPerHedge, int maxSavedHedgeCount) {
+        this(callsPerHedge, maxSavedHedgeCount, maxSavedHedgeCount);
+    }
+
+    public HedgePolicy(int callsPerHedge, int maxSavedHedgeCount, int initialHedgeCount) {
         this.callsPerHedge = callsPerHedge;
         maxCredits = callsPerHedge * maxSavedHedgeCount;
-        credits = maxCredits;
+        credits = callsPerHedge * initialHedgeCount;
     }
 
     /** Records a call's first attempt. */

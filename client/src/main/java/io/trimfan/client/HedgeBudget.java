@@ -1,5 +1,6 @@
 package io.trimfan.client;
 
+import io.trimfan.balance.HedgePolicy;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -18,8 +19,8 @@ final class HedgeBudget {
     /** Exceeds a burst of large requests, whose size would otherwise become the usual one. */
     private static final int MEAN_SAMPLE_COUNT = 4096;
 
-    private final AttemptBudget usualSizeBudget =
-            new AttemptBudget(/* requestsPerAttempt= */ 25, /* initialAttemptCount= */ 64);
+    private final HedgePolicy usualSizeBudget =
+            new HedgePolicy(/* callsPerHedge= */ 25, RetryPolicy.MAX_SAVED_ATTEMPT_COUNT, /* initialHedgeCount= */ 64);
     private final LongSupplier clock;
     private int sampleCount;
     private double meanBytes;
@@ -34,7 +35,7 @@ final class HedgeBudget {
     void recordRequest(int byteCount) {
         decaySavings();
         savedBytes += HEDGED_SHARE * byteCount;
-        usualSizeBudget.recordRequest();
+        usualSizeBudget.recordCall();
         sampleCount = Math.min(sampleCount + 1, MEAN_SAMPLE_COUNT);
         meanBytes += (byteCount - meanBytes) / sampleCount;
     }
@@ -42,8 +43,8 @@ final class HedgeBudget {
     boolean tryAcquireHedge(int byteCount, boolean isSlowForItsSize) {
         decaySavings();
         boolean isAffordable = byteCount <= MAX_USUAL_SIZE_FACTOR * meanBytes
-                ? usualSizeBudget.tryAcquireAttempt()
-                : savedBytes >= byteCount || (isSlowForItsSize && usualSizeBudget.tryAcquireAttempt());
+                ? usualSizeBudget.tryAcquireHedge()
+                : savedBytes >= byteCount || (isSlowForItsSize && usualSizeBudget.tryAcquireHedge());
         if (isAffordable) {
             savedBytes = Math.max(0, savedBytes - byteCount);
         }

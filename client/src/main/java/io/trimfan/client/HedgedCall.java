@@ -14,6 +14,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.SynchronizationContext;
 import io.trimfan.api.v1.ScoreRequest;
+import io.trimfan.client.RetryPolicy.CallClass;
 import io.trimfan.client.RetryPolicy.Reason;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +39,8 @@ final class HedgedCall<Q, R> {
     // A degraded response is returned this share of the deadline early, if nothing better has arrived.
     private static final int FALLBACK_MARGIN_DIVISOR = 16;
 
-    // An unanswered attempt is first checked after a third of the deadline, and from then on every twelfth of it.
+    // An unanswered attempt is first checked once it is unusually slow, but not before a third of the deadline, and
+    // then every twelfth of it.
     private static final int FIRST_CHECK_DIVISOR = 3;
     private static final int CHECK_INTERVAL_DIVISOR = 12;
     // A connection that has delivered nothing for this share of the deadline gets a health check.
@@ -66,7 +68,8 @@ final class HedgedCall<Q, R> {
     private final long deadlineNanos;
     private final Deadline timeout;
     private final int requestBytes;
-    private final Set<String> targetNames;
+    private final CallClass callClass;
+    private final long slowAgeNanos;
     private final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
     private final SynchronizationContext serializer = new SynchronizationContext((_, failure) ->
             result.completeExceptionally(Status.fromThrowable(failure).asRuntimeException()));
@@ -87,7 +90,7 @@ final class HedgedCall<Q, R> {
         this.scheduler = scheduler;
         timeout = Deadline.after(call.timeout().toNanos(), NANOSECONDS);
         requestBytes = measureRequest(call);
-        targetNames = call.request() instanceof ScoreRequest request
+        Set<String> targetNames = call.request() instanceof ScoreRequest request
                 ? ImmutableSet.copyOf(Iterables.concat(request.getModelsList(), request.getPartitionsList()))
                 : Set.of();
         Deadline inherited = context.getDeadline();
@@ -95,6 +98,8 @@ final class HedgedCall<Q, R> {
                 inherited == null ? Long.MAX_VALUE : inherited.timeRemaining(NANOSECONDS),
                 0,
                 call.deadline().toNanos());
+        callClass = CallClass.of(targetNames, deadlineNanos, requestBytes);
+        slowAgeNanos = policy.getSlowAgeNanos(callClass, deadlineNanos);
     }
 
     /** A protobuf message reports its size without being serialized. */
@@ -110,7 +115,7 @@ final class HedgedCall<Q, R> {
         policy.recordRequest(requestBytes);
         var _ = result.whenComplete((_, _) -> serializer.execute(this::cancelAttempts));
         serializer.execute(() -> {
-            RootConnection connection = pool.selectConnection(List.of(), true, Long.MAX_VALUE, deadlineNanos);
+            RootConnection connection = pool.selectConnection(List.of(), true);
             if (connection == null) {
                 finishCall(Status.UNAVAILABLE.withDescription("no root is known, or the client is closed"));
             } else {
@@ -126,7 +131,7 @@ final class HedgedCall<Q, R> {
         context.run(() -> attempt.openCall = connection.startCall(
                 call, headers, timeout, outcome -> serializer.execute(() -> finishAttempt(attempt, outcome))));
         if (fallback == null) {
-            setTimer(deadlineNanos / FIRST_CHECK_DIVISOR, () -> checkAttempt(attempt, false));
+            setTimer(Math.max(slowAgeNanos, deadlineNanos / FIRST_CHECK_DIVISOR), () -> checkAttempt(attempt, false));
         }
     }
 
@@ -147,10 +152,8 @@ final class HedgedCall<Q, R> {
             // If the root itself has stalled, none of its connections answers, so it gets no hedge to add to its load.
             attempt.connection.getRoot().getConnections().forEach(other -> other.ejectIfSilentSince(silenceStartNanos));
         }
-        if (policy.isUnusuallySlow(ageNanos, deadlineNanos, targetNames)) {
-            Reason slowReason = policy.isSlowForSize(ageNanos, deadlineNanos, targetNames, requestBytes)
-                    ? Reason.SLOW_FOR_SIZE
-                    : Reason.SLOW;
+        if (ageNanos >= slowAgeNanos) {
+            Reason slowReason = policy.isSlowForSize(callClass, ageNanos) ? Reason.SLOW_FOR_SIZE : Reason.SLOW;
             tryAnotherAttempt(wasEjected && attempt.connection.isProbeOverdue() ? Reason.STALLED : slowReason);
         }
         if (attempt == attempts.getLast() && hasTimeForAttempt()) {
@@ -164,15 +167,15 @@ final class HedgedCall<Q, R> {
     }
 
     private void tryAnotherAttempt(Reason reason) {
-        if (attempts.size() == RetryPolicy.MAX_ATTEMPT_COUNT || !hasTimeForAttempt()) {
+        if (attempts.size() == RetryPolicy.MAX_ATTEMPT_COUNT
+                || !hasTimeForAttempt()
+                || (reason.isHedge() && !policy.isHedgeLikelyToEnd(callClass, deadlineNanos - getElapsedNanos()))) {
             return;
         }
         // Unless the connection is at fault, the same root would give the same answer, and no sooner.
         boolean acceptsAnyRoot = reason == Reason.STALLED || reason == Reason.UNAVAILABLE;
-        // When all roots are slow, hedges would end after the deadline, and only add load.
-        long timeoutNanos = reason.isHedge() ? deadlineNanos - getElapsedNanos() : Long.MAX_VALUE;
-        RootConnection connection = pool.selectConnection(
-                Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot, timeoutNanos, deadlineNanos);
+        RootConnection connection =
+                pool.selectConnection(Lists.transform(attempts, attempt -> attempt.connection), acceptsAnyRoot);
         if (connection == null) {
             return;
         }
@@ -206,6 +209,10 @@ final class HedgedCall<Q, R> {
             long remainingNanos = deadlineNanos - deadlineNanos / FALLBACK_MARGIN_DIVISOR - getElapsedNanos();
             setTimer(remainingNanos, () -> finishCall(status));
         } else if (outcome.retryForbidden() || !RETRYABLE_CODES.contains(status.getCode())) {
+            if (status.getCode() == Status.Code.DEADLINE_EXCEEDED && deadlineNanos > 0) {
+                long now = System.nanoTime();
+                root.recordLatency(now - attempt.startNanos, deadlineNanos, now);
+            }
             finishCall(status);
             return;
         }
@@ -215,7 +222,7 @@ final class HedgedCall<Q, R> {
             default -> Reason.BAD_ANSWER;
         };
         if (reason == Reason.BAD_ANSWER) {
-            root.recordBadAnswer(System.nanoTime() - attempt.startNanos, deadlineNanos);
+            root.recordBadAnswer(System.nanoTime());
         }
         // The attempts that are older than the latest one have already been found slow.
         boolean wasLatest = attempt == attempts.getLast();
@@ -230,13 +237,13 @@ final class HedgedCall<Q, R> {
     private void acceptReply(Attempt winner, Reply<R> reply) {
         long now = System.nanoTime();
         Root root = winner.connection.getRoot();
-        root.recordLatency(now - winner.startNanos, deadlineNanos);
-        policy.recordLatency(now - winner.startNanos, deadlineNanos, targetNames, requestBytes);
+        root.recordLatency(now - winner.startNanos, deadlineNanos, now);
+        policy.recordLatency(callClass, now - winner.startNanos);
         degradedResponses.keySet().forEach(Root::addStrike);
         root.clearStrikes();
         for (Attempt loser : listOpenAttempts()) {
             if (loser.startNanos - winner.startNanos < 0) {
-                loser.connection.getRoot().recordLatency(now - loser.startNanos, deadlineNanos);
+                loser.connection.getRoot().recordLatency(now - loser.startNanos, deadlineNanos, now);
             }
         }
         result.complete(reply);

@@ -3,6 +3,8 @@ package io.trimfan.client;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import io.trimfan.balance.HedgePolicy;
+import io.trimfan.balance.LatencyWindow;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -30,31 +32,44 @@ final class RetryPolicy {
         }
     }
 
-    /** The requests with the same targets whose sizes have the same power of two. */
-    private record SizeClass(Set<String> targetNames, int minByteCount) {
-        static SizeClass of(Set<String> targetNames, int byteCount) {
-            return new SizeClass(targetNames, Integer.highestOneBit(byteCount));
+    /**
+     * The calls whose latencies are comparable. Each call to a slower model, or with a longer deadline, would otherwise look unusually slow.
+     *
+     * @param targetNames the models and partitions that the requests name
+     * @param minDeadlineNanos the deadlines' power of two
+     * @param minByteCount the sizes' power of two, or 0 for any size
+     */
+    record CallClass(Set<String> targetNames, long minDeadlineNanos, int minByteCount) {
+        static CallClass of(Set<String> targetNames, long deadlineNanos, int byteCount) {
+            return new CallClass(targetNames, Long.highestOneBit(deadlineNanos), Integer.highestOneBit(byteCount));
+        }
+
+        CallClass withAnySize() {
+            return new CallClass(targetNames, minDeadlineNanos, 0);
         }
     }
 
     static final int MAX_ATTEMPT_COUNT = 3;
 
-    private static final int DEVIATION_FACTOR = 4;
+    /** Covers everything that is in flight to a root when it fails. */
+    static final int MAX_SAVED_ATTEMPT_COUNT = 256;
 
-    private static final int MAX_TARGET_SET_COUNT = 1024;
+    /** The slower calls are a little fewer than the budget allows, so that it keeps savings for a slow root. */
+    private static final double SLOW_QUANTILE = 0.97;
 
-    // By the models and partitions that a request names, since each call to a slower model would look unusually slow.
-    private final LoadingCache<Set<String>, LatencyByDeadline> latencies =
-            CacheBuilder.newBuilder().maximumSize(MAX_TARGET_SET_COUNT).build(CacheLoader.from(LatencyByDeadline::new));
-    private final LoadingCache<SizeClass, LatencyByDeadline> latenciesBySize =
-            CacheBuilder.newBuilder().maximumSize(MAX_TARGET_SET_COUNT).build(CacheLoader.from(LatencyByDeadline::new));
+    /** A hedge needs the time in which this share of the calls ends. When all roots are slow, it would only add load. */
+    private static final double HEDGE_DURATION_QUANTILE = 0.25;
+
+    private static final int MAX_CLASS_COUNT = 2048;
+
+    private final LoadingCache<CallClass, LatencyWindow> latencies =
+            CacheBuilder.newBuilder().maximumSize(MAX_CLASS_COUNT).build(CacheLoader.from(LatencyWindow::new));
 
     // Guarded by this. The first budget applies in steady state, so it counts towards the bound on a leaf's bytes.
     private final HedgeBudget slowBudget;
-    private final AttemptBudget badAnswerBudget =
-            new AttemptBudget(/* requestsPerAttempt= */ 50, /* initialAttemptCount= */ 16);
-    private final AttemptBudget failureBudget =
-            new AttemptBudget(/* requestsPerAttempt= */ 5, /* initialAttemptCount= */ 256);
+    private final HedgePolicy badAnswerBudget =
+            new HedgePolicy(/* callsPerHedge= */ 50, MAX_SAVED_ATTEMPT_COUNT, /* initialHedgeCount= */ 16);
+    private final HedgePolicy failureBudget = new HedgePolicy(/* callsPerHedge= */ 5, MAX_SAVED_ATTEMPT_COUNT);
     private long requestCount;
     private long hedgeCount;
     private long retryCount;
@@ -67,37 +82,47 @@ final class RetryPolicy {
     synchronized void recordRequest(int byteCount) {
         requestCount++;
         slowBudget.recordRequest(byteCount);
-        badAnswerBudget.recordRequest();
-        failureBudget.recordRequest();
+        badAnswerBudget.recordCall();
+        failureBudget.recordCall();
     }
 
-    void recordLatency(long latencyNanos, long deadlineNanos, Set<String> targetNames, int byteCount) {
-        latencies.getUnchecked(targetNames).addSample(latencyNanos, deadlineNanos);
-        latenciesBySize.getUnchecked(SizeClass.of(targetNames, byteCount)).addSample(latencyNanos, deadlineNanos);
+    /** Records the latency of the attempt that won. */
+    void recordLatency(CallClass callClass, long latencyNanos) {
+        latencies.getUnchecked(callClass).addSample(latencyNanos);
+        latencies.getUnchecked(callClass.withAnySize()).addSample(latencyNanos);
     }
 
     synchronized void recordDenial() {
         deniedCount++;
     }
 
-    boolean isUnusuallySlow(long elapsedNanos, long deadlineNanos, Set<String> targetNames) {
-        return elapsedNanos > latencies.getUnchecked(targetNames).getUpperBoundNanos(DEVIATION_FACTOR, deadlineNanos);
+    /**
+     * Returns the age above which an attempt is slow, which is 0 before the first response. If too many calls take two thirds of their deadline,
+     * the budget selects among them, since a later hedge would rarely end in time.
+     */
+    long getSlowAgeNanos(CallClass callClass, long deadlineNanos) {
+        return Math.min(
+                latencies.getUnchecked(callClass.withAnySize()).getQuantileNanos(SLOW_QUANTILE),
+                deadlineNanos - deadlineNanos / 3);
+    }
+
+    boolean isHedgeLikelyToEnd(CallClass callClass, long remainingNanos) {
+        return latencies.getUnchecked(callClass.withAnySize()).getQuantileNanos(HEDGE_DURATION_QUANTILE)
+                < remainingNanos;
     }
 
     /** The sizes of one class differ by up to a factor of 2, and so may their latencies. False if the class has no sample. */
-    boolean isSlowForSize(long elapsedNanos, long deadlineNanos, Set<String> targetNames, int byteCount) {
-        long boundNanos = latenciesBySize
-                .getUnchecked(SizeClass.of(targetNames, byteCount))
-                .getUpperBoundNanos(DEVIATION_FACTOR, deadlineNanos);
-        return boundNanos > 0 && elapsedNanos > 2 * boundNanos;
+    boolean isSlowForSize(CallClass callClass, long ageNanos) {
+        long slowAgeNanos = latencies.getUnchecked(callClass).getQuantileNanos(SLOW_QUANTILE);
+        return slowAgeNanos > 0 && ageNanos > 2 * slowAgeNanos;
     }
 
     synchronized boolean tryAcquireAttempt(Reason reason, int byteCount) {
         boolean acquired = switch (reason) {
             case REFUSED -> true;
-            case STALLED, UNAVAILABLE -> failureBudget.tryAcquireAttempt();
+            case STALLED, UNAVAILABLE -> failureBudget.tryAcquireHedge();
             case SLOW, SLOW_FOR_SIZE -> slowBudget.tryAcquireHedge(byteCount, reason == Reason.SLOW_FOR_SIZE);
-            case BAD_ANSWER -> badAnswerBudget.tryAcquireAttempt();
+            case BAD_ANSWER -> badAnswerBudget.tryAcquireHedge();
         };
         if (!acquired) {
             return false;

@@ -1,9 +1,14 @@
 package io.trimfan.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
@@ -18,13 +23,16 @@ import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.netty.channel.ChannelOption;
+import io.trimfan.balance.ExcessDelay;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +47,9 @@ final class RootConnection {
     /** Tells a request that is too large from an overloaded root, which have the same status code. */
     private static final Metadata.Key<String> RETRY_PUSHBACK =
             Metadata.Key.of("grpc-retry-pushback-ms", Metadata.ASCII_STRING_MARSHALLER);
+
+    private static final Metadata.Key<String> DELAY =
+            Metadata.Key.of(ExcessDelay.HEADER_NAME, Metadata.ASCII_STRING_MARSHALLER);
 
     private final Root root;
     private final ScheduledExecutorService scheduler;
@@ -108,7 +119,7 @@ final class RootConnection {
         // gRPC takes ownership of the headers.
         Metadata copy = new Metadata();
         copy.merge(headers);
-        openCallCount.incrementAndGet();
+        addOpenCalls(1);
         long startNanos = System.nanoTime();
         attempt.start(
                 new ClientCall.Listener<>() {
@@ -118,6 +129,7 @@ final class RootConnection {
                     @Override
                     public void onHeaders(Metadata received) {
                         responseHeaders = received;
+                        recordReport(received);
                     }
 
                     @Override
@@ -134,7 +146,11 @@ final class RootConnection {
                                                 .withDescription(received.getDescription())
                                                 .withCause(received.getCause())
                                         : received;
-                        openCallCount.decrementAndGet();
+                        addOpenCalls(-1);
+                        // A refusal has only trailers.
+                        if (trailers.containsKey(DELAY)) {
+                            recordReport(trailers);
+                        }
                         boolean retryForbidden = "-1".equals(trailers.get(RETRY_PUSHBACK));
                         if (status.isOk() || status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
                             lastResponseNanos = System.nanoTime();
@@ -160,6 +176,11 @@ final class RootConnection {
         }
     }
 
+    /** Sends a health check for the sake of its report. The connection stays available. */
+    void requestReport() {
+        var _ = checkHealth();
+    }
+
     /** Closes the connection once its calls have ended. */
     void drain() {
         channel.shutdown();
@@ -167,6 +188,38 @@ final class RootConnection {
 
     void close() {
         channel.shutdownNow();
+    }
+
+    private void addOpenCalls(int count) {
+        openCallCount.addAndGet(count);
+        root.addOpenCalls(count);
+    }
+
+    /** A root of release 0.2, or a proxy, reports nothing, which counts as no delay. */
+    private void recordReport(Metadata headers) {
+        Long micros = Longs.tryParse(Strings.nullToEmpty(headers.get(DELAY)));
+        root.recordReport(micros == null ? 0 : MICROSECONDS.toNanos(Math.max(0, micros)), System.nanoTime());
+    }
+
+    private ListenableFuture<HealthCheckResponse> checkHealth() {
+        AtomicReference<Metadata> headers = new AtomicReference<>();
+        // The caller's context may be cancelled long before the check ends.
+        Context previous = Context.ROOT.attach();
+        try {
+            return Futures.transform(
+                    HealthGrpc.newFutureStub(channel)
+                            .withInterceptors(
+                                    MetadataUtils.newCaptureMetadataInterceptor(headers, new AtomicReference<>()))
+                            .withDeadlineAfter(PROBE_TIMEOUT)
+                            .check(HealthCheckRequest.getDefaultInstance()),
+                    response -> {
+                        recordReport(requireNonNull(headers.get()));
+                        return response;
+                    },
+                    MoreExecutors.directExecutor());
+        } finally {
+            Context.ROOT.detach(previous);
+        }
     }
 
     private void recordRoundTrip(long startNanos) {
@@ -197,11 +250,8 @@ final class RootConnection {
         }
         long startNanos = System.nanoTime();
         boolean isConnected = channel.getState(false) == ConnectivityState.READY;
-        // The caller's context may be cancelled long before the probe ends.
-        Context.ROOT.run(() -> Futures.addCallback(
-                HealthGrpc.newFutureStub(channel)
-                        .withDeadlineAfter(PROBE_TIMEOUT)
-                        .check(HealthCheckRequest.getDefaultInstance()),
+        Futures.addCallback(
+                checkHealth(),
                 new FutureCallback<>() {
                     @Override
                     public void onSuccess(HealthCheckResponse response) {
@@ -218,7 +268,7 @@ final class RootConnection {
                         finishProbe(Status.fromThrowable(failure).getCode());
                     }
                 },
-                MoreExecutors.directExecutor()));
+                MoreExecutors.directExecutor());
     }
 
     private void finishProbe(Status.Code code) {
@@ -227,7 +277,7 @@ final class RootConnection {
         unreachable = code != Status.Code.OK && code != Status.Code.UNIMPLEMENTED;
         if (!unreachable) {
             if (!wasRootReachable) {
-                root.recordStart();
+                root.recordRestart(System.nanoTime());
             }
             lastResponseNanos = System.nanoTime();
             ejected.set(false);

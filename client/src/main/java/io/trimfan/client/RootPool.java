@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.Maps;
+import io.trimfan.balance.PeerSample;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,26 +15,26 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The current roots: follows a resolver, and selects the connection for each attempt. Thread-safe. */
 final class RootPool implements AutoCloseable {
     private static final System.Logger LOGGER = System.getLogger(RootPool.class.getName());
 
+    interface RootFactory {
+        /** Connects to one of {@code rootCount} roots. */
+        Root createRoot(InetSocketAddress address, int rootCount);
+    }
+
     private final Supplier<Set<InetSocketAddress>> resolver;
-    private final Function<InetSocketAddress, Root> rootFactory;
+    private final RootFactory rootFactory;
     private final ScheduledExecutorService discovery = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("trimfan-discovery").daemon().factory());
     private volatile List<Root> roots = List.of();
 
-    RootPool(
-            Supplier<Set<InetSocketAddress>> resolver,
-            Duration interval,
-            Function<InetSocketAddress, Root> rootFactory) {
+    RootPool(Supplier<Set<InetSocketAddress>> resolver, Duration interval, RootFactory rootFactory) {
         this.resolver = resolver;
         this.rootFactory = rootFactory;
         updateRoots(resolver.get());
@@ -46,15 +47,10 @@ final class RootPool implements AutoCloseable {
      * available, a first attempt gets any connection, since that one may have recovered.
      *
      * @param acceptsAnyRoot whether an overloaded root, or one of {@code used}, is acceptable
-     * @param timeoutNanos the time within which the root must be likely to answer
-     * @param deadlineNanos the call's whole deadline, which selects the latency estimate
      */
     @Nullable
-    RootConnection selectConnection(
-            List<RootConnection> used, boolean acceptsAnyRoot, long timeoutNanos, long deadlineNanos) {
-        Predicate<RootConnection> isUsable = connection -> connection.isAvailable()
-                && !used.contains(connection)
-                && connection.getRoot().isLikelyToAnswerWithin(timeoutNanos, deadlineNanos);
+    RootConnection selectConnection(List<RootConnection> used, boolean acceptsAnyRoot) {
+        Predicate<RootConnection> isUsable = connection -> connection.isAvailable() && !used.contains(connection);
         RootConnection selected = selectAmong(
                 root -> !root.isEjected()
                         && (acceptsAnyRoot || !root.isOverloaded())
@@ -77,27 +73,14 @@ final class RootPool implements AutoCloseable {
                 .collect(toUnmodifiableSet());
     }
 
-    /**
-     * Draws two roots, and takes each with a probability inverse to its cost. Always taking the cheaper one would
-     * leave a root that was slow once without the traffic that corrects its estimate.
-     */
     private @Nullable RootConnection selectAmong(
             Predicate<Root> rootFilter, Predicate<RootConnection> connectionFilter) {
-        List<Root> candidates = new ArrayList<>(roots);
-        candidates.removeIf(root -> !rootFilter.test(root) || !root.hasConnection(connectionFilter));
-        if (candidates.isEmpty()) {
-            return null;
-        }
-        RandomGenerator random = ThreadLocalRandom.current();
-        Root selected = candidates.remove(random.nextInt(candidates.size()));
-        if (!candidates.isEmpty()) {
-            Root other = candidates.get(random.nextInt(candidates.size()));
-            double cost = selected.computeCost(other);
-            if (random.nextDouble() * (cost + other.computeCost(selected)) < cost) {
-                selected = other;
-            }
-        }
-        return selected.selectConnection(connectionFilter);
+        Root selected = PeerSample.selectPeer(
+                roots,
+                root -> rootFilter.test(root) && root.hasConnection(connectionFilter),
+                System.nanoTime(),
+                ThreadLocalRandom.current());
+        return selected == null ? null : selected.selectConnection(connectionFilter);
     }
 
     private void discoverRoots() {
@@ -117,13 +100,7 @@ final class RootPool implements AutoCloseable {
         List<Root> current = new ArrayList<>();
         for (InetSocketAddress address : addresses) {
             Root root = previous.remove(address);
-            if (root == null) {
-                root = rootFactory.apply(address);
-                if (!roots.isEmpty()) {
-                    root.recordStart();
-                }
-            }
-            current.add(root);
+            current.add(root == null ? rootFactory.createRoot(address, addresses.size()) : root);
         }
         roots = List.copyOf(current);
         previous.values().forEach(root -> root.getConnections().forEach(RootConnection::drain));

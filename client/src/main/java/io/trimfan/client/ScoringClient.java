@@ -49,6 +49,9 @@ public final class ScoringClient implements AutoCloseable {
      */
 
     private static final Duration DEFAULT_DEADLINE = Duration.ofMillis(120);
+    // A network delays single connections, so a hedge needs another. With many roots, it has theirs.
+    private static final int MAX_CONNECTIONS_PER_ROOT = 4;
+    private static final int TOTAL_CONNECTION_COUNT = 32;
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     // Worst first. It counts no scores, because a ranked response may omit them.
@@ -69,13 +72,15 @@ public final class ScoringClient implements AutoCloseable {
         token = builder.token;
         ChannelCredentials credentials = builder.credentials;
         Consumer<NettyChannelBuilder> customizer = builder.channelCustomizer;
-        int connectionCount = builder.connectionsPerRoot;
+        Integer connectionCount = builder.connectionsPerRoot;
         pool = new RootPool(
                 builder.resolver,
                 builder.discoveryInterval,
-                address -> new Root(
+                (address, rootCount) -> new Root(
                         address,
-                        connectionCount,
+                        connectionCount != null
+                                ? connectionCount
+                                : Math.clamp(TOTAL_CONNECTION_COUNT / rootCount, 1, MAX_CONNECTIONS_PER_ROOT),
                         root -> new RootConnection(root, credentials, customizer, scheduler)));
     }
 
@@ -191,7 +196,7 @@ public final class ScoringClient implements AutoCloseable {
         private final Supplier<Set<InetSocketAddress>> resolver;
         private ChannelCredentials credentials = InsecureChannelCredentials.create();
         private @Nullable String token;
-        private int connectionsPerRoot = 4;
+        private @Nullable Integer connectionsPerRoot;
         private Duration discoveryInterval = Duration.ofSeconds(5);
         private Consumer<NettyChannelBuilder> channelCustomizer = _ -> {};
         private @Nullable ScheduledExecutorService scheduler;
@@ -214,7 +219,7 @@ public final class ScoringClient implements AutoCloseable {
             return this;
         }
 
-        /** Sets the connections to each root, 4 by default. A network delays single connections, so use at least 2. */
+        /** Sets the connections to each root. By default they are 4, and fewer with over 8 roots, down to 1 with over 16. */
         @CanIgnoreReturnValue
         public Builder connectionsPerRoot(int value) {
             checkArgument(value >= 1, "connectionsPerRoot=%s, expected at least 1", value);

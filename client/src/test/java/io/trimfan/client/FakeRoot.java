@@ -3,6 +3,7 @@ package io.trimfan.client;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -26,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,9 @@ final class FakeRoot implements AutoCloseable {
     static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> DELAY =
+            Metadata.Key.of("trimfan-delay-us", Metadata.ASCII_STRING_MARSHALLER);
+
     final AtomicInteger requestCount = new AtomicInteger();
     final AtomicInteger cancelledCount = new AtomicInteger();
     /** Connections on which no call is answered, not even a health check. */
@@ -46,6 +51,9 @@ final class FakeRoot implements AutoCloseable {
     volatile boolean stallsNextRequest;
     volatile Duration responseDelay = Duration.ZERO;
     volatile boolean degraded;
+    /** The value of every response's delay header, or null for a root that does not report. */
+    volatile String delayReport;
+
     volatile int scoreCount;
     volatile int unrankedCount;
     volatile Status status = Status.OK;
@@ -93,7 +101,10 @@ final class FakeRoot implements AutoCloseable {
                             }
                             SocketAddress peer = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
                             return Contexts.interceptCall(
-                                    Context.current().withValue(connectionKey, peer), call, headers, next);
+                                    Context.current().withValue(connectionKey, peer),
+                                    addDelayReport(call),
+                                    headers,
+                                    next);
                         }
                     })
                     .addService(new HealthService())
@@ -103,6 +114,16 @@ final class FakeRoot implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private <Q, R> ServerCall<Q, R> addDelayReport(ServerCall<Q, R> call) {
+        return new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void sendHeaders(Metadata headers) {
+                Optional.ofNullable(delayReport).ifPresent(value -> headers.put(DELAY, value));
+                super.sendHeaders(headers);
+            }
+        };
     }
 
     private final class HealthService extends HealthGrpc.HealthImplBase {

@@ -2,6 +2,8 @@ package io.trimfan.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.trimfan.client.RetryPolicy.CallClass;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -39,13 +41,41 @@ class RetryPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 25, 40, true", "10, 25, 25, false", "20, 80, 60, false"})
+    @CsvSource({"10, 25, 40, true", "10, 25, 24, false", "20, 80, 60, false", "20, 120, 79, false", "20, 120, 80, true"
+    })
     void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
         new SplittableRandom(1)
                 .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
-                .forEach(latencyNanos -> policy.recordLatency(latencyNanos, 120 * MILLISECOND, Set.of(), SMALL_BYTES));
-        assertThat(policy.isUnusuallySlow(elapsedMillis * MILLISECOND, 120 * MILLISECOND, Set.of()))
+                .forEach(latencyNanos -> recordLatency(latencyNanos, 120 * MILLISECOND, Set.of(), SMALL_BYTES));
+        assertThat(isUnusuallySlow(elapsedMillis * MILLISECOND, 120 * MILLISECOND, Set.of()))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 25, 70, true", "10, 25, 10, false", "30, 90, 40, false", "30, 90, 200, true"})
+    void hedgeNeedsTimeInWhichCallsHaveEnded(int minMillis, int maxMillis, int remainingMillis, boolean expected) {
+        CallClass callClass = CallClass.of(Set.of(), 120 * MILLISECOND, SMALL_BYTES);
+        new SplittableRandom(1)
+                .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
+                .forEach(latencyNanos -> policy.recordLatency(callClass, latencyNanos));
+
+        assertThat(policy.isHedgeLikelyToEnd(callClass, remainingMillis * MILLISECOND))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void equalLatencyWithTwoDeadlinesIsEstimatedExactlyForBoth() {
+        List<CallClass> classes = List.of(
+                CallClass.of(Set.of(), 120 * MILLISECOND, SMALL_BYTES),
+                CallClass.of(Set.of(), 600 * MILLISECOND, SMALL_BYTES));
+        for (int count = 0; count < 100; count++) {
+            classes.forEach(callClass -> policy.recordLatency(callClass, 40 * MILLISECOND));
+        }
+
+        for (CallClass callClass : classes) {
+            assertThat(policy.isHedgeLikelyToEnd(callClass, 39 * MILLISECOND)).isFalse();
+            assertThat(policy.isHedgeLikelyToEnd(callClass, 41 * MILLISECOND)).isTrue();
+        }
     }
 
     /** Calls with a deadline of 1 s take 330 ms, and alternate with other calls. */
@@ -54,15 +84,12 @@ class RetryPolicyTest {
     void callsWithAnotherDeadlineDoNotChangeWhatIsSlow(int otherDeadlineMillis, int otherLatencyMillis) {
         long deadlineNanos = 1000 * MILLISECOND;
         for (int count = 0; count < 100; count++) {
-            policy.recordLatency(330 * MILLISECOND, deadlineNanos, Set.of(), SMALL_BYTES);
-            policy.recordLatency(
-                    otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND, Set.of(), SMALL_BYTES);
+            recordLatency(330 * MILLISECOND, deadlineNanos, Set.of(), SMALL_BYTES);
+            recordLatency(otherLatencyMillis * MILLISECOND, otherDeadlineMillis * MILLISECOND, Set.of(), SMALL_BYTES);
         }
 
-        assertThat(policy.isUnusuallySlow(320 * MILLISECOND, deadlineNanos, Set.of()))
-                .isFalse();
-        assertThat(policy.isUnusuallySlow(340 * MILLISECOND, deadlineNanos, Set.of()))
-                .isTrue();
+        assertThat(isUnusuallySlow(320 * MILLISECOND, deadlineNanos, Set.of())).isFalse();
+        assertThat(isUnusuallySlow(340 * MILLISECOND, deadlineNanos, Set.of())).isTrue();
     }
 
     /** Every 20th request is slow. After a minute without hedges, all of those ask for one. */
@@ -111,12 +138,12 @@ class RetryPolicyTest {
             policy.recordRequest(SMALL_BYTES);
             if (isSlowModel) {
                 slowCallCount++;
-                if (policy.isUnusuallySlow(latencyNanos - MILLISECOND, deadlineNanos, models)
+                if (isUnusuallySlow(latencyNanos - MILLISECOND, deadlineNanos, models)
                         && policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, SMALL_BYTES)) {
                     hedgeCount++;
                 }
             }
-            policy.recordLatency(latencyNanos, deadlineNanos, models, SMALL_BYTES);
+            recordLatency(latencyNanos, deadlineNanos, models, SMALL_BYTES);
         }
 
         assertThat(hedgeCount).isLessThanOrEqualTo(slowCallCount / 10);
@@ -142,12 +169,13 @@ class RetryPolicyTest {
             nowNanos += 500 * MILLISECOND;
             int byteCount = index < 0 ? SMALL_BYTES : largeBytes;
             policy.recordRequest(byteCount);
-            policy.recordLatency((index < 0 ? 5 : latencyMillis) * MILLISECOND, deadlineNanos, Set.of(), byteCount);
+            recordLatency((index < 0 ? 5 : latencyMillis) * MILLISECOND, deadlineNanos, Set.of(), byteCount);
         }
 
-        RetryPolicy.Reason reason = policy.isSlowForSize(150 * MILLISECOND, deadlineNanos, Set.of(), largeBytes)
-                ? RetryPolicy.Reason.SLOW_FOR_SIZE
-                : RetryPolicy.Reason.SLOW;
+        RetryPolicy.Reason reason =
+                policy.isSlowForSize(CallClass.of(Set.of(), deadlineNanos, largeBytes), 150 * MILLISECOND)
+                        ? RetryPolicy.Reason.SLOW_FOR_SIZE
+                        : RetryPolicy.Reason.SLOW;
         assertThat(policy.tryAcquireAttempt(reason, largeBytes)).isEqualTo(expected);
     }
 
@@ -157,10 +185,18 @@ class RetryPolicyTest {
         IntStream.range(0, 106).forEach(index -> policy.recordRequest(index < 6 ? SMALL_BYTES : 20 * SMALL_BYTES));
 
         assertThat(IntStream.range(0, 100)
-                        .filter(_ -> policy.isUnusuallySlow(340 * MILLISECOND, 1000 * MILLISECOND, Set.of("slow"))
+                        .filter(_ -> isUnusuallySlow(340 * MILLISECOND, 1000 * MILLISECOND, Set.of("slow"))
                                 && policy.tryAcquireAttempt(RetryPolicy.Reason.SLOW, 20 * SMALL_BYTES))
                         .count())
                 .isLessThanOrEqualTo(10);
+    }
+
+    private void recordLatency(long latencyNanos, long deadlineNanos, Set<String> targetNames, int byteCount) {
+        policy.recordLatency(CallClass.of(targetNames, deadlineNanos, byteCount), latencyNanos);
+    }
+
+    private boolean isUnusuallySlow(long ageNanos, long deadlineNanos, Set<String> targetNames) {
+        return ageNanos >= policy.getSlowAgeNanos(CallClass.of(targetNames, deadlineNanos, SMALL_BYTES), deadlineNanos);
     }
 
     private long acquireAll(RetryPolicy.Reason reason) {

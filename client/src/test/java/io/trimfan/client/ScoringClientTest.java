@@ -37,6 +37,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests have a deadline of minutes, so their timers run only when a test fires them. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -156,6 +158,40 @@ class ScoringClientTest {
         }
         // About 20 are expected, and 100 without balancing.
         assertThat(first.requestCount.get()).isLessThan(60);
+    }
+
+    /** Its weight is 10^-13, so only a health check can bring it back. */
+    @Test
+    void starvedRootGetsNoRequestUntilItReportsItsRecovery() {
+        connect(first, second);
+        first.delayReport = "10000000";
+        for (int count = 0; count < 200; count++) {
+            assertThat(client.score(REQUEST).join().getComplete()).isTrue();
+        }
+        assertThat(first.requestCount.get()).isLessThanOrEqualTo(1);
+
+        first.delayReport = "0";
+        waitForResponseFrom("first");
+    }
+
+    @Test
+    void rootsThatAreAllStarvedShareTheRequests() {
+        first.delayReport = "200000";
+        second.delayReport = "250000";
+        connect(first, second);
+
+        waitForResponseFrom("first");
+        waitForResponseFrom("second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "fast", "-5000000", "99999999999999999999", "1.5"})
+    void malformedReportCountsAsNoDelay(String report) {
+        first.delayReport = report;
+        connect(first, second);
+
+        waitForResponseFrom("first");
+        waitForResponseFrom("second");
     }
 
     @Test

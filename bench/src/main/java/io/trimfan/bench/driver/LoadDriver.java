@@ -90,9 +90,13 @@ final class LoadDriver implements AutoCloseable {
 
     private static ScoringClient createClient(List<String> roots, Credentials credentials, EventLoopGroup eventLoops) {
         ScoringClient.Builder builder = ScoringClient.builder(roots)
-                .connectionsPerRoot(Math.max(MIN_CONNECTIONS_PER_ROOT, Iterables.size(eventLoops)))
                 .scheduler(eventLoops)
                 .channelCustomizer(channel -> channel.eventLoopGroup(eventLoops).channelType(EpollSocketChannel.class));
+        // Each event loop needs a connection.
+        int eventLoopCount = Iterables.size(eventLoops);
+        if (roots.size() < eventLoopCount) {
+            builder.connectionsPerRoot(Math.max(MIN_CONNECTIONS_PER_ROOT, eventLoopCount));
+        }
         if (credentials.isEnabled()) {
             builder.token(credentials.getToken(Role.SCORE));
         }
