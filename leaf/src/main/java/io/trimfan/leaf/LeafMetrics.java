@@ -26,6 +26,7 @@ public final class LeafMetrics {
 
     private final LongAdder frameCount = new LongAdder();
     private final LongAdder scoringNanos = new LongAdder();
+    private final LongAdder queueNanos = new LongAdder();
 
     private record VersionCounters(
             Counter requests,
@@ -79,6 +80,15 @@ public final class LeafMetrics {
     /** Returns the number of frames that any version has scored. */
     public long getFrameCount() {
         return frameCount.sum();
+    }
+
+    /** Records how long a frame waited for a busy thread. */
+    void recordQueueTime(long nanos) {
+        queueNanos.add(nanos);
+    }
+
+    public long getQueueNanos() {
+        return queueNanos.sum();
     }
 
     long getScoringNanos() {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Keeps a leaf's {@link LeafReport} current. An idle leaf's does not change, so it writes nothing. Only {@code scheduler} may call it. */
 public final class LeafReporter {
     /** Totals since the leaf's start. {@code cpuNanos} is that of all serving threads. */
-    public record Counters(long frameCount, long scoringNanos, long cpuNanos) {}
+    public record Counters(long frameCount, long scoringNanos, long queueNanos, long cpuNanos) {}
 
     private final Scheduler scheduler;
     private final LeafPlacement placement;
@@ -71,7 +71,8 @@ public final class LeafReporter {
                                 (counters.cpuNanos - startCounters.cpuNanos) / elapsedNanos / report.threadCount(),
                                 0,
                                 1),
-                        (counters.scoringNanos - startCounters.scoringNanos) / 1e9 / frameCount);
+                        (counters.scoringNanos - startCounters.scoringNanos) / 1e9 / frameCount,
+                        (counters.queueNanos - startCounters.queueNanos) / 1e9 / frameCount);
         startCounters = counters;
         startNanos = nowNanos;
         publishReport(report.withStatus(report.partition(), report.state(), load));

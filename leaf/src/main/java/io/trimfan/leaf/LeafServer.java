@@ -202,7 +202,8 @@ public final class LeafServer implements AutoCloseable {
         long cpuNanos = scorerThreadIds.stream()
                 .mapToLong(ManagementFactory.getThreadMXBean()::getThreadCpuTime)
                 .sum();
-        return new LeafReporter.Counters(metrics.getFrameCount(), metrics.getScoringNanos(), cpuNanos);
+        return new LeafReporter.Counters(
+                metrics.getFrameCount(), metrics.getScoringNanos(), metrics.getQueueNanos(), cpuNanos);
     }
 
     private ModelManager getManager() {

@@ -258,6 +258,7 @@ public final class LeafSession implements MovableLinkListener {
         long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
         BusyPeriod busyPeriod = roots.getBusyPeriod();
         lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
+        metrics.recordQueueTime(lastQueueNanos);
         ProgressReporter reporter = getProgressReporter();
         reporter.startFrame(request.timeoutMicros(), startNanos);
         progressListener = state.isShadowVersion(request.versionId())

@@ -86,7 +86,8 @@ public final class PoolController {
                 reports,
                 new Assignments(retained, current.spareLeafIds()),
                 canaryLeafIds,
-                history.getSlowLeafIds(),
+                history.computeSpeeds(),
+                history.listSlowLeafIds(),
                 listWaitingPartitions(state.topology(), nowNanos)));
     }
 
@@ -127,29 +128,28 @@ public final class PoolController {
     private List<PartitionDemand> computeDemands(ClusterState state) {
         estimateByModel.keySet().retainAll(state.deployments().keySet());
         Map<String, Double> estimates = new HashMap<>();
-        Map<String, Double> measurements = new HashMap<>();
+        Map<String, PartitionDemand> measured = new HashMap<>();
         state.topology().modelByPartition().forEach((partition, model) -> {
             estimates.put(
                     partition, estimateCost(requireNonNull(state.deployments().get(model))));
-            history.findDemand(partition, model).ifPresent(demand -> measurements.put(partition, demand));
+            history.findDemand(partition, model).ifPresent(demand -> measured.put(partition, demand));
         });
-        double measuredSum = sumValues(measurements);
-        double scale =
-                measuredSum > 0 ? measuredSum / sumValues(Maps.filterKeys(estimates, measurements::containsKey)) : 1;
+        double measuredSum = sumValues(Maps.transformValues(measured, PartitionDemand::weight));
+        double scale = measuredSum > 0 ? measuredSum / sumValues(Maps.filterKeys(estimates, measured::containsKey)) : 1;
         // The reserve suffices for the heaviest model so far, so that the order of deployments does not starve the
         // last.
         double reservedWeight =
                 scale * estimates.values().stream().max(Double::compare).orElse(1.0);
         List<PartitionDemand> demands = new ArrayList<>();
         for (String partition : state.topology().partitions()) {
-            Double measurement = measurements.get(partition);
+            PartitionDemand measurement = measured.get(partition);
             Double estimate = estimates.get(partition);
             if (measurement != null && measuredSum > 0) {
-                demands.add(new PartitionDemand(partition, measurement, Basis.MEASURED));
+                demands.add(measurement);
             } else if (estimate != null) {
-                demands.add(new PartitionDemand(partition, scale * estimate, Basis.ESTIMATED));
+                demands.add(new PartitionDemand(partition, scale * estimate, Basis.ESTIMATED, false));
             } else {
-                demands.add(new PartitionDemand(partition, reservedWeight, Basis.RESERVED));
+                demands.add(new PartitionDemand(partition, reservedWeight, Basis.RESERVED, false));
             }
         }
         return demands;

@@ -32,6 +32,9 @@ public final class PoolPlanner {
 
     private static final double MOVE_MARGIN = 1.15;
 
+    /** A slower leaf would take long to load, and add little. */
+    private static final double MIN_MOVER_SPEED = 0.7;
+
     /** A moving leaf spends as much CPU time on its load as on frames, so only one leaf in this many moves at a time. */
     private static final int LEAVES_PER_MOVE = 50;
 
@@ -165,7 +168,7 @@ public final class PoolPlanner {
             Optional<Placement> move = partitions.values().stream()
                     .filter(partition -> partition.hasModel()
                             && !snapshot.waitingPartitions().contains(partition.getName()))
-                    .sorted(comparingInt(PoolPlanner::rankShortage).thenComparingDouble(each -> -each.computeLoad(0)))
+                    .sorted(comparingInt(PoolPlanner::rankShortage).thenComparingDouble(each -> -computeNeed(each)))
                     .map(receiver -> findMove(receiver, mayRebalance))
                     .flatMap(Optional::stream)
                     .findFirst();
@@ -179,26 +182,45 @@ public final class PoolPlanner {
     private Optional<Placement> findMove(PlannedPartition receiver, boolean mayRebalance) {
         boolean isShort = receiver.replicas.size() < MIN_REPLICA_COUNT;
         boolean isInOneZone = !receiver.spansZones(_ -> true);
-        double receiverLoad = receiver.computeLoad(0);
-        Predicate<Placement> isJustified = donor -> isShort
-                || (mayRebalance && isInOneZone && receiver.countInZone(donor.leaf.zone()) == 0)
-                || (mayRebalance
-                        && donor.partition.demand.basis() == Basis.MEASURED
-                        && MOVE_MARGIN * computeRemainingLoad(donor) < receiverLoad);
+        Predicate<Placement> addsZone = donor -> isInOneZone && receiver.countInZone(donor.leaf.zone()) == 0;
+        Predicate<Placement> isJustified =
+                donor -> isShort || (mayRebalance && (addsZone.test(donor) || lowersLoad(donor, receiver)));
         return partitions.values().stream()
                 .filter(partition -> !partition.equals(receiver))
                 .flatMap(partition -> partition.replicas.stream().map(leaf -> new Placement(leaf, partition)))
                 .filter(isJustified.and(this::isDispensable))
-                .min(comparing((Placement donor) -> isInOneZone && receiver.countInZone(donor.leaf.zone()) > 0)
-                        .thenComparingDouble(PoolPlanner::computeRemainingLoad)
+                .min(comparing((Placement donor) -> !addsZone.test(donor))
+                        .thenComparing(donor -> snapshot.getSpeed(donor.leaf) < MIN_MOVER_SPEED)
+                        .thenComparingDouble(donor -> computeNetLoad(donor.partition, donor.leaf.threadCount()))
                         .thenComparingInt(donor -> receiver.countInZone(donor.leaf.zone())
                                 - donor.partition.countInZone(donor.leaf.zone()))
                         .thenComparingInt(donor -> receiver.countOnHost(donor.leaf.host())))
                 .map(donor -> new Placement(donor.leaf, receiver));
     }
 
-    private static double computeRemainingLoad(Placement donor) {
-        return donor.partition.computeLoad(-donor.leaf.threadCount());
+    /** Slow hosts always count against a donor, but for a receiver only while it is saturated. So they cause no move otherwise. */
+    private boolean lowersLoad(Placement donor, PlannedPartition receiver) {
+        PartitionDemand source = donor.partition.demand;
+        boolean isKnown = source.basis() == Basis.MEASURED
+                || (source.basis() == Basis.PROVISIONAL && receiver.demand.saturated());
+        double speed = snapshot.getSpeed(donor.leaf);
+        return isKnown
+                && !source.saturated()
+                && speed >= MIN_MOVER_SPEED
+                && MOVE_MARGIN * computeNetLoad(donor.partition, speed * donor.leaf.threadCount())
+                        < computeNeed(receiver);
+    }
+
+    private double computeNeed(PlannedPartition partition) {
+        return partition.demand.saturated() ? computeNetLoad(partition, 0) : partition.computeLoad(0);
+    }
+
+    /** Counts each thread at its leaf's recent speed. */
+    private double computeNetLoad(PlannedPartition partition, double removedThreadCount) {
+        double lostThreadCount = partition.replicas.stream()
+                .mapToDouble(leaf -> (1 - snapshot.getSpeed(leaf)) * leaf.threadCount())
+                .sum();
+        return partition.computeLoad(-lostThreadCount - removedThreadCount);
     }
 
     /** Whether the partition keeps enough serving replicas without the leaf: one outside its canary, and in two zones if it has those. */

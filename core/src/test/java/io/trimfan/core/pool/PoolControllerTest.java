@@ -38,7 +38,7 @@ class PoolControllerTest {
     }
 
     @Property(seed = "2", tries = 8, shrinking = ShrinkingMode.OFF)
-    void stolenCpuTimeCausesNoMove(@ForAll long seed) {
+    void stolenCpuTimeCausesNoMoveWithoutSaturation(@ForAll long seed) {
         PoolModel pool = startPool(seed, 8, 8 * (3 + Math.floorMod(seed, 5)));
         for (int period = 0; period < 20; period++) {
             pool.leaves.forEach(leaf ->
@@ -63,6 +63,34 @@ class PoolControllerTest {
         assertThat(pool.computeMaxMicrosPerReplica()).isLessThan(1.35 * computeMeanMicrosPerReplica(pool));
         assertThat(pool.moveCount).isEqualTo(moveCount).isLessThan(16);
         assertThat(pool.maxMovingCount).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void partitionThatSlowHostsSaturateGetsFastLeavesAfterHalfAMinute() {
+        PoolModel pool = startPool(1, 8, 48);
+        pool.requestsPerSecond *= 1.5;
+        List<Leaf> replicas = pool.listReplicas("p0");
+        replicas.stream().skip(1).forEach(leaf -> leaf.slowdown = 2.2);
+        pool.advanceSeconds(15);
+        assertThat(pool.maxMovingCount).isZero();
+        pool.advanceSeconds(16);
+        assertThat(pool.maxMovingCount).isPositive();
+
+        pool.advanceSeconds(600);
+        int moveCount = pool.moveCount;
+        pool.advanceSeconds(300);
+
+        assertThat(pool.listReplicas("p0")).hasSizeGreaterThan(replicas.size());
+        assertThat(pool.moveCount).isEqualTo(moveCount).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void overloadOfEveryPartitionCausesNoMove() {
+        PoolModel pool = startPool(1, 8, 48);
+        pool.requestsPerSecond *= 5;
+        pool.advanceSeconds(300);
+
+        assertThat(pool.maxMovingCount).isZero();
     }
 
     @Test

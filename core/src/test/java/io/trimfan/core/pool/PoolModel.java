@@ -149,7 +149,13 @@ final class PoolModel {
             double rate = requestsPerSecond / leaf.slowdown / speedSum;
             double seconds =
                     microsByPartition.get(leaf.partition) / 1e6 * leaf.slowdown * random.nextDouble(0.95, 1.05);
-            load = new LeafLoad(rate, Math.min(1, rate * seconds / THREAD_COUNT), seconds);
+            double utilization = Math.min(0.99, rate * seconds / THREAD_COUNT);
+            // The mean wait of a single queue with random arrivals and service times.
+            load = new LeafLoad(
+                    utilization * THREAD_COUNT / seconds,
+                    utilization,
+                    seconds,
+                    seconds * utilization / (1 - utilization));
         }
         return new LeafReport(
                 leaf.id,

@@ -6,6 +6,7 @@ import io.trimfan.core.pool.LeafReport.State;
 import io.trimfan.core.pool.PartitionDemand.Basis;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,11 +79,11 @@ class PoolPlannerTest {
         }
         reports.add(LeafReport.createInitial("leaf-3", "host-1", null, 1, true));
         List<PartitionDemand> demands = IntStream.range(0, 3)
-                .mapToObj(index -> new PartitionDemand("p" + index, 1, Basis.ESTIMATED))
+                .mapToObj(index -> new PartitionDemand("p" + index, 1, Basis.ESTIMATED, false))
                 .toList();
 
         Assignments plan = PoolPlanner.planAssignments(
-                new PoolSnapshot(demands, reports, Assignments.EMPTY, Set.of(), Set.of(), Set.of()));
+                new PoolSnapshot(demands, reports, Assignments.EMPTY, Set.of(), Map.of(), Set.of(), Set.of()));
 
         assertThat(plan.partitionByLeaf())
                 .isEqualTo(Map.of("leaf-0", "p1", "leaf-1", "p2", "leaf-2", "p1", "leaf-3", "p2"));
@@ -102,10 +103,11 @@ class PoolPlannerTest {
                         null))
                 .toList();
         List<PartitionDemand> demands = List.of(
-                new PartitionDemand("broken", 1, Basis.ESTIMATED), new PartitionDemand("p0", 3, Basis.MEASURED));
+                new PartitionDemand("broken", 1, Basis.ESTIMATED, false),
+                new PartitionDemand("p0", 3, Basis.MEASURED, false));
 
         Assignments plan = PoolPlanner.planAssignments(
-                new PoolSnapshot(demands, reports, Assignments.EMPTY, Set.of(), Set.of(), Set.of()));
+                new PoolSnapshot(demands, reports, Assignments.EMPTY, Set.of(), Map.of(), Set.of(), Set.of()));
 
         assertThat(reports)
                 .allMatch(leaf -> leaf.partition().equals(plan.partitionByLeaf().get(leaf.leafId())));
@@ -119,7 +121,13 @@ class PoolPlannerTest {
 
     private static PoolSnapshot replaceState(PoolSnapshot snapshot, List<LeafReport> reports, Assignments assignments) {
         return new PoolSnapshot(
-                snapshot.demands(), reports, assignments, snapshot.canaryLeafIds(), snapshot.slowLeafIds(), Set.of());
+                snapshot.demands(),
+                reports,
+                assignments,
+                snapshot.canaryLeafIds(),
+                snapshot.speedByLeaf(),
+                snapshot.slowLeafIds(),
+                Set.of());
     }
 
     /** Any mix of fixed, new, loading, failed, slow and canary leaves, of several sizes. */
@@ -128,11 +136,14 @@ class PoolPlannerTest {
                 .mapToObj(index -> new PartitionDemand(
                         "p" + index,
                         random.nextDouble(1, 4),
-                        random.nextInt(5) == 0 ? Basis.ESTIMATED : Basis.MEASURED))
+                        List.of(Basis.ESTIMATED, Basis.PROVISIONAL, Basis.MEASURED, Basis.MEASURED)
+                                .get(random.nextInt(4)),
+                        random.nextInt(5) == 0))
                 .toList();
         int zoneCount = random.nextInt(4);
         List<LeafReport> reports = new ArrayList<>();
         Set<String> canaryLeafIds = new HashSet<>();
+        Map<String, Double> speedByLeaf = new HashMap<>();
         Set<String> slowLeafIds = new HashSet<>();
         for (int index = random.nextInt(40); index > 0; index--) {
             LeafReport leaf = LeafReport.createInitial(
@@ -148,10 +159,11 @@ class PoolPlannerTest {
                 leaf = leaf.withStatus("p" + random.nextInt(random.nextInt(demands.size()) + 1), state, null);
             }
             reports.add(leaf);
+            speedByLeaf.put(leaf.leafId(), Math.min(1, random.nextDouble(0.4, 2)));
             if (random.nextInt(8) == 0) {
                 (random.nextBoolean() ? canaryLeafIds : slowLeafIds).add(leaf.leafId());
             }
         }
-        return new PoolSnapshot(demands, reports, Assignments.EMPTY, canaryLeafIds, slowLeafIds, Set.of());
+        return new PoolSnapshot(demands, reports, Assignments.EMPTY, canaryLeafIds, speedByLeaf, slowLeafIds, Set.of());
     }
 }

@@ -122,7 +122,7 @@ final class SimulatedPool {
                 ? null
                 : cluster.registry.getState().topology().findModel(member.report.partition());
         long nanos = model == null ? 0 : (long) (metrics.getFrameCount() * microsByModel.get(model) * 1000);
-        return new LeafReporter.Counters(metrics.getFrameCount(), nanos, nanos);
+        return new LeafReporter.Counters(metrics.getFrameCount(), nanos, metrics.getQueueNanos(), nanos);
     }
 
     /** A report, and the controller's lock, last until their session expires. */
