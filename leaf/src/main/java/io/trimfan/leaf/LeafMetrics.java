@@ -5,17 +5,26 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.trimfan.core.deployment.ModelVersion;
 import io.trimfan.node.VersionMeters;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Ping;
 import io.trimfan.transport.Message.RejectionReason;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
 
 /** A leaf's counters. */
 public final class LeafMetrics {
+    private static final Duration[] DELAY_BUCKETS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final Timer delay;
     private final Counter receivedBytes;
     private final Counter heartbeatBytes;
     private final Counter requiredBytes;
@@ -36,6 +45,9 @@ public final class LeafMetrics {
             MeterProvider<Counter> unseenStrings) {}
 
     public LeafMetrics(MeterRegistry registry) {
+        delay = Timer.builder("trimfan.leaf.delay")
+                .serviceLevelObjectives(DELAY_BUCKETS)
+                .register(registry);
         receivedBytes = registry.counter("trimfan.leaf.received.bytes");
         heartbeatBytes = registry.counter("trimfan.leaf.heartbeat.bytes");
         requiredBytes = registry.counter("trimfan.leaf.required.bytes");
@@ -62,6 +74,21 @@ public final class LeafMetrics {
         // These recur at a bounded rate, whatever the traffic.
         boolean isHeartbeat = message instanceof Ping || message instanceof Message.CatalogRequest;
         (isHeartbeat ? heartbeatBytes : receivedBytes).increment(frameLength);
+    }
+
+    /** Records how long a frame or heartbeat waited before a thread read it. A leaf that the roots avoid still gets heartbeats. */
+    void recordDelay(long nanos) {
+        delay.record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** See {@link VersionMeters#removeRetiredVersions}. */
+    void removeRetiredVersions(ServingState state, long nowNanos) {
+        LoadedModel model = state.activeModel();
+        versionCounters.removeRetiredVersions(
+                key -> model != null
+                        && model.getName().model().equals(key.model())
+                        && state.loadedVersions().contains(key.version()),
+                nowNanos);
     }
 
     void recordRequiredBytes(int byteCount) {

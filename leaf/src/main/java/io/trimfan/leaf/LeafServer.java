@@ -42,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,6 +125,19 @@ public final class LeafServer implements AutoCloseable {
                 this::loadModel,
                 options.allowsRowReuse() ? tables : new FixedTables(Map.of()),
                 tableMemory);
+        LeafGauges gauges = new LeafGauges(meterRegistry, node.zone());
+        streamScheduler.execute(() -> updateMetrics(gauges));
+    }
+
+    /** Repeats every second, on the stream's thread. */
+    private void updateMetrics(LeafGauges gauges) {
+        streamLoop.getSchedulers().getFirst().schedule(TimeUnit.SECONDS.toNanos(1), () -> updateMetrics(gauges));
+        ModelManager manager = placement.findManager();
+        LeafRecord record = publishedRecord;
+        if (manager != null && record != null) {
+            gauges.updateGauges(record, manager.getState());
+            metrics.removeRetiredVersions(manager.getState(), scheduler.getNanoTime());
+        }
     }
 
     /** Blocks until the leaf has a partition and has read the registry, then starts listening. */

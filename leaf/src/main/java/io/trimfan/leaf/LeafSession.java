@@ -110,7 +110,7 @@ public final class LeafSession implements MovableLinkListener {
             case ScoreRequest request -> handleRequest(request, frameLength, state);
             case Message.ObsoleteRequest request -> getLink().send(new Message.ObsoleteAnswer(request.requestId()));
             case Ping ping -> {
-                queueDelay.recordFrame(ping.sentNanos(), getNanoTime());
+                metrics.recordDelay(queueDelay.recordFrame(ping.sentNanos(), getNanoTime()));
                 getLink().send(ping);
             }
             case DesiredState desiredState -> models.updateDesiredState(desiredState);
@@ -256,6 +256,7 @@ public final class LeafSession implements MovableLinkListener {
     private void handleRequest(ScoreRequest request, int frameLength, ServingState state) {
         long startNanos = getNanoTime();
         long delayNanos = queueDelay.recordFrame(request.sentNanos(), startNanos);
+        metrics.recordDelay(delayNanos);
         BusyPeriod busyPeriod = roots.getBusyPeriod();
         lastQueueNanos = Math.min(delayNanos, busyPeriod.startFrame(startNanos));
         metrics.recordQueueTime(lastQueueNanos);

@@ -9,6 +9,7 @@ import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.IndexUpdater;
 import io.trimfan.root.fetch.RequestSampler;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.StreamClient;
 import io.trimfan.transport.netty.EventLoopScheduler;
@@ -34,9 +35,10 @@ final class IndexSubscription implements AutoCloseable {
     private final ResidentIndex index;
     private final EventLoops eventLoops = new EventLoops("stream", 1);
     private final EventLoopScheduler scheduler = eventLoops.getSchedulers().getFirst();
-    private final RowStream stream;
+    private final StreamClient stream;
     private final CompletableFuture<RowStream.Subscription> subscription;
     private volatile boolean hasPublishers;
+    private volatile List<ClusterReport.Publisher> publishers = List.of();
 
     IndexSubscription(
             ResidentIndex index,
@@ -63,6 +65,13 @@ final class IndexSubscription implements AutoCloseable {
     void setPublishers(String clusterId, List<String> addresses) {
         hasPublishers = !addresses.isEmpty();
         scheduler.execute(() -> stream.setPublishers(clusterId, addresses));
+    }
+
+    /** Never blocks, so the publishers' states are those of the previous call. */
+    ClusterReport.Index describeIndex() {
+        scheduler.execute(() -> publishers = ClusterReport.Publisher.listPublishers(stream.copyPublisherStatuses()));
+        return new ClusterReport.Index(
+                index.getRowCount(), index.getAgeNanos(scheduler.getNanoTime()) / 1e9, publishers);
     }
 
     /** Blocks until the index has loaded, for as long as a publisher is sending it. Call it after the registry has been read. */

@@ -23,6 +23,7 @@ import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.featurelog.FeatureLogOptions;
 import io.trimfan.root.fetch.CachePreloader;
 import io.trimfan.root.fetch.RowSource;
+import io.trimfan.root.status.StatusMonitor;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.root.warmup.RootWarmUp;
 import io.trimfan.store.FeatureStore;
@@ -65,6 +66,7 @@ public final class RootServer implements AutoCloseable {
     private final EngineSettings settings;
     private final ScoringEngine engine;
     private final @Nullable IndexSubscription indexSubscription;
+    private final StatusMonitor monitor;
     private final @Nullable TraceExporter traces;
     private final @Nullable FeatureLog featureLog;
     private volatile @Nullable ApiServer apiServer;
@@ -114,6 +116,14 @@ public final class RootServer implements AutoCloseable {
         if (indexSubscription != null) {
             indexSubscription.startSampling(engine.getSampler());
         }
+        monitor = new StatusMonitor(
+                engine,
+                engine.getMetrics(),
+                engine.getRowCache(),
+                store,
+                registry,
+                indexSubscription == null ? () -> null : indexSubscription::describeIndex,
+                meterRegistry);
         meterRegistry.gauge("trimfan.root.registry.connected", registry, client -> client.isConnected() ? 1 : 0);
         for (ShardState.Status status : ShardState.Status.values()) {
             meterRegistry.gauge(
@@ -139,10 +149,11 @@ public final class RootServer implements AutoCloseable {
                 indexSubscription.setPublishers(state.clusterId(), state.publishers());
             }
             engine.updateClusterState(state);
+            monitor.updateClusterState(state);
         });
         startWitness();
-        long feedDeadlineNanos =
-                System.nanoTime() + (store.subscribe(engine.getRowCache()) ? FEED_TIMEOUT.toNanos() : 0);
+        boolean hasChangeFeed = store.subscribe(engine.getRowCache());
+        long feedDeadlineNanos = System.nanoTime() + (hasChangeFeed ? FEED_TIMEOUT.toNanos() : 0);
         CachePreloader preloader = new CachePreloader(engine.getRowCache());
         Thread preloadThread = Thread.ofPlatform()
                 .name("cache-preload")
@@ -165,6 +176,7 @@ public final class RootServer implements AutoCloseable {
         if (indexSubscription != null) {
             indexSubscription.waitForIndex();
         }
+        monitor.start(hasChangeFeed);
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
         ApiServer server = ApiServer.start(
@@ -174,6 +186,7 @@ public final class RootServer implements AutoCloseable {
                 engine,
                 store,
                 meterRegistry,
+                monitor::fetchReport,
                 traces,
                 featureLog);
         apiServer = server;
@@ -242,6 +255,7 @@ public final class RootServer implements AutoCloseable {
         if (server != null) {
             server.close();
         }
+        monitor.close();
         CommitWitness startedWitness = witness;
         if (startedWitness != null) {
             startedWitness.close();

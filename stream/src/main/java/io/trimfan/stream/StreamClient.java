@@ -9,10 +9,13 @@ import io.trimfan.stream.relay.SourceSelector;
 import io.trimfan.stream.subscriber.PublisherDirectory;
 import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.Subscriber;
+import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.TablePosition;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +107,11 @@ public final class StreamClient implements RowStream {
             }
         });
         return subscription;
+    }
+
+    /** See {@link PublisherDirectory#copyStatusByAddress}. */
+    public Map<String, Optional<PublisherStatus>> copyPublisherStatuses() {
+        return directory.copyStatusByAddress();
     }
 
     private void selectPublisher() {

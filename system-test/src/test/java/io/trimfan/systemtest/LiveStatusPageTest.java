@@ -4,15 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.testing.Browser;
 import io.trimfan.launcher.ClusterSpec.Security;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.node.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -44,6 +47,8 @@ class LiveStatusPageTest {
         cluster = TestCluster.start(3, spec -> spec.rootCount(2).security(Security.TOKENS));
         processes = cluster.getProcesses();
         SampleData.deployModel(cluster);
+        cluster.runCommand("catalog", "apply", cluster.writeFile("hour.json", """
+                {"features":[{"name":"hour","scope":"context","type":"int32"}]}"""));
         publishModel("like", "1", "ctr");
         cluster.runCommand("model", "undeploy", "click", "--partitions=p2");
         cluster.runCommand("model", "deploy", "like", "--version=1", "--partitions=p2");
@@ -132,6 +137,61 @@ class LiveStatusPageTest {
     }
 
     @Test
+    void partitionThatIsMostlyPausedIsNamedThoughEveryResponseIsComplete() throws InterruptedException {
+        List<String> leafIds = List.of("p1-0", "p1-1");
+        double initialGatherSeconds = readStageSeconds("gather");
+        double initialFetchSeconds = readStageSeconds("fetch");
+        AtomicBoolean isPausing = new AtomicBoolean(true);
+        Thread pauser = Thread.ofPlatform().start(() -> {
+            while (isPausing.get()) {
+                leafIds.forEach(processes::pauseNode);
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(450));
+                leafIds.forEach(processes::resumeNode);
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+            }
+        });
+        try {
+            busyPage.waitForText(
+                    "#health, .completeFraction strong, #bottlenecks .tile:not(.busiestPartition) strong, .delayed h3",
+                    text -> text.matches("needs attention\n100%\np1-[01]\nleaf\np1"));
+            idlePage.waitForText("#problems", text -> text.contains("Requests wait for partition p1"));
+            assertThat(readStageSeconds("gather") - initialGatherSeconds)
+                    .as("the metrics blame the leaves")
+                    .isGreaterThan(readStageSeconds("fetch") - initialFetchSeconds);
+        } finally {
+            isPausing.set(false);
+            pauser.join();
+        }
+    }
+
+    @Test
+    void leafThatLeftBySigtermIsNamedUntilItReturns() {
+        processes.stopNode("p0-1");
+        try {
+            idlePage.waitForText("#problems", text -> text.contains("have left", "p0-1 (partition p0 has 1 left)"));
+        } finally {
+            processes.restartNode("p0-1");
+        }
+    }
+
+    @Test
+    void automaticRollbackIsNamedWithItsCause() {
+        publishModel("like", "4", "hour");
+        try {
+            cluster.tryCommand("rollout", "run", "like", "--version=4", "--steps=50")
+                    .assertFailure("was rolled back: unscored_share");
+
+            idlePage.waitForText(
+                    "#problems", text -> text.containsPattern("like was rolled back automatically .* unscored_share"));
+            assertThat(idlePage.readText("#changes")).contains("rollback", "automatic: unscored_share");
+        } finally {
+            // The model's next change ends the warning.
+            cluster.runCommand("rollout", "start", "like", "--version=4", "--user-percent=0.00001");
+            cluster.runCommand("rollout", "rollback", "like");
+        }
+    }
+
+    @Test
     void failedCallsAreCountedOnTheirRoot() {
         cluster.sendPost("r1", "/v1/score", Role.SCORE, "{\"user_id\":1,\"candidate_ids\":[1],\"models\":[\"clik\"]}");
         cluster.sendPost("r1", "/v1/features/write", Role.SCORE, "{}");
@@ -142,7 +202,7 @@ class LiveStatusPageTest {
                         "1 Score call failed with INVALID_ARGUMENT",
                         "1 WriteFeatures call failed with PERMISSION_DENIED",
                         "0 answered, 1 failed or refused"));
-        assertThat(busyPage.readText("#problems")).isEmpty();
+        assertThat(busyPage.readText("#problems")).doesNotContain("failed with");
     }
 
     @Test
@@ -157,8 +217,6 @@ class LiveStatusPageTest {
 
     @Test
     void canaryShowsItsFeaturesLeavesAndVerdictAndTheNextStartsAfresh() throws IOException {
-        cluster.runCommand("catalog", "apply", cluster.writeFile("hour.json", """
-                {"features":[{"name":"hour","scope":"context","type":"int32"}]}"""));
         publishModel("like", "2", "hour");
         try {
             cluster.runCommand("rollout", "start", "like", "--version=2", "--user-percent=50");
@@ -204,6 +262,10 @@ class LiveStatusPageTest {
         page.waitForText("#login", text -> text.contains("requires the score token"));
         page.submitText("#token", processes.getClusterFile().loadCredentials().getToken(role));
         return page;
+    }
+
+    private static double readStageSeconds(String stage) {
+        return cluster.readMetric("r0", "trimfan_root_stage_seconds_sum", stage);
     }
 
     private static void publishModel(String model, String version, String feature) {

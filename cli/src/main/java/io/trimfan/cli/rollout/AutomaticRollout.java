@@ -151,7 +151,7 @@ final class AutomaticRollout {
     }
 
     private Deployment rollBack(String reason) {
-        return updateCanary(
-                deployment -> deployment.rollBack(null, requests.get().withReason(reason)));
+        return updateCanary(deployment ->
+                deployment.rollBack(null, requests.get().withReason(HistoryEntry.AUTOMATIC_REASON_PREFIX + reason)));
     }
 }

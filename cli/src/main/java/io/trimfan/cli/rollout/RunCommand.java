@@ -111,7 +111,7 @@ final class RunCommand implements Runnable {
                         Code.FAILED_PRECONDITION,
                         "version '%s' was rolled back: %s",
                         version,
-                        result.history().getLast().reason());
+                        result.history().getLast().findAutomaticRollbackCause());
             }
         }
     }

@@ -20,6 +20,16 @@ public record HistoryEntry(
         @Nullable String canaryVersion,
         double canaryPercent,
         Canary.@Nullable Mode canaryMode) {
+    /** Begins the reason of a rollback by {@code rollout run}. A key of its own would make earlier releases refuse the record. */
+    public static final String AUTOMATIC_REASON_PREFIX = "automatic: ";
+
+    /** Returns why {@code rollout run} made this rollback, or null for any other change. */
+    public @Nullable String findAutomaticRollbackCause() {
+        return action == Action.ROLLBACK && reason.startsWith(AUTOMATIC_REASON_PREFIX)
+                ? reason.substring(AUTOMATIC_REASON_PREFIX.length())
+                : null;
+    }
+
     /** The command that made the change. */
     public enum Action {
         DEPLOY,

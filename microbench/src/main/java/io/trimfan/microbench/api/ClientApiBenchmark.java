@@ -24,6 +24,7 @@ import io.trimfan.node.TlsFiles;
 import io.trimfan.root.api.ApiServer;
 import io.trimfan.root.api.ScoreRequests;
 import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.store.FeatureStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -105,6 +106,7 @@ public final class ClientApiBenchmark {
                         service,
                         store,
                         Metrics.createRegistry(),
+                        () -> ClusterReport.EMPTY,
                         null,
                         null)
                 .getPort();

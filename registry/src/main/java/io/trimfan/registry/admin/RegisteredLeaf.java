@@ -23,7 +23,7 @@ public record RegisteredLeaf(
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     /** Returns the leaves that match {@code filter}, ordered by partition and ID. */
-    static List<RegisteredLeaf> readLeaves(RecordReader reader, Predicate<LeafEndpoint> filter) {
+    public static List<RegisteredLeaf> readLeaves(RecordReader reader, Predicate<LeafEndpoint> filter) {
         List<LeafEndpoint> endpoints = reader.listEndpoints().stream()
                 .filter(filter)
                 .sorted(Comparator.comparing(LeafEndpoint::partition, NAME_ORDER)

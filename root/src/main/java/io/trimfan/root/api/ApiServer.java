@@ -24,6 +24,7 @@ import io.trimfan.root.api.http.UnaryEndpoint;
 import io.trimfan.root.api.json.JsonCodec;
 import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.root.status.TrafficWindow;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
@@ -35,6 +36,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A root's client port, which serves gRPC, HTTP/JSON, health, metrics and the status page. */
@@ -59,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
             ScoringService service,
             FeatureStore store,
             PrometheusMeterRegistry registry,
+            Supplier<ClusterReport> clusterReader,
             @Nullable TraceExporter traces,
             @Nullable FeatureLog featureLog) {
         credentials.checkBindAddress(address.getHost());
@@ -93,6 +96,7 @@ public final class ApiServer implements AutoCloseable {
                 authorizer,
                 registry,
                 traffic,
+                clusterReader,
                 scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
             builder.childChannelPipelineCustomizer(pipeline -> congestionControl.applyTo(pipeline.channel()));

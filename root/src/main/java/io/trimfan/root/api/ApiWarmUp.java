@@ -24,6 +24,7 @@ import io.trimfan.root.api.http.Authorizer;
 import io.trimfan.root.api.http.ClientPort;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.root.status.TrafficWindow;
 import io.trimfan.store.FeatureStore;
 import java.io.IOException;
@@ -68,6 +69,7 @@ public final class ApiWarmUp {
                         service,
                         store,
                         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                        () -> ClusterReport.EMPTY,
                         null,
                         null)
                 .close();

@@ -29,8 +29,10 @@ import io.trimfan.root.api.http.UnsentResponses;
 import io.trimfan.root.api.json.JsonCodec;
 import io.trimfan.root.scoring.RecentInlineFeatures;
 import io.trimfan.root.scoring.ScoringService;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.root.status.Overview;
 import io.trimfan.root.status.TrafficWindow;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,7 @@ record OperatorRoutes(
         Authorizer authorizer,
         PrometheusMeterRegistry registry,
         TrafficWindow traffic,
+        Supplier<ClusterReport> clusterReader,
         RecentInlineFeatures inlineFeatures) {
     private static final long HEALTH_POLL_MILLIS = 50;
     private static final String CONTENT_SECURITY_POLICY =
@@ -62,10 +65,7 @@ record OperatorRoutes(
                 .build((context, _) -> renderResponse(
                         context, MediaType.parse(Metrics.CONTENT_TYPE), () -> HttpData.ofUtf8(registry.scrape())));
         addJsonRoute(builder, "/v1/status", service::getStatus);
-        addJsonRoute(
-                builder,
-                "/v1/overview",
-                () -> Overview.of(service.getStatus(), traffic.summarizeTraffic(), service.getCanaryReports()));
+        addJsonRoute(builder, "/v1/overview", this::createOverview);
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
         addJsonRoute(builder, OpenedStore.PATH, () -> new OpenedStore(storeIdReader.get(), readiness.getAsBoolean()));
         addJsonRoute(builder, RootCapabilities.PATH, () -> RootCapabilities.CURRENT);
@@ -78,9 +78,24 @@ record OperatorRoutes(
                 () -> RecentCandidates.encodeIds(service));
         addPageAsset(builder, "/", "status.html", MediaType.HTML_UTF_8);
         addPageAsset(builder, "/status.css", "status.css", MediaType.CSS_UTF_8);
-        for (String script : List.of("status.js", "elements.js", "tiles.js", "models.js", "rollouts.js")) {
+        for (String script : List.of(
+                "status.js",
+                "elements.js",
+                "tiles.js",
+                "bottlenecks.js",
+                "partitions.js",
+                "cluster.js",
+                "models.js",
+                "rollouts.js")) {
             addPageAsset(builder, "/" + script, script, MediaType.TEXT_JAVASCRIPT_UTF_8);
         }
+    }
+
+    private Overview createOverview() {
+        // This may wait for the registry, so the other parts are read after it.
+        ClusterReport cluster = clusterReader.get();
+        return Overview.of(
+                service.getStatus(), traffic.summarizeTraffic(), service.getCanaryReports(), cluster, Instant.now());
     }
 
     private CanaryReport.Document listCanaryReports() {

@@ -124,6 +124,10 @@ public final class ScoringEngine implements ScoringService {
         context.view().setLeafStateListener(listener);
     }
 
+    public RootMetrics getMetrics() {
+        return context.metrics();
+    }
+
     public RowCache getRowCache() {
         return context.rowCache();
     }

@@ -1,6 +1,6 @@
 package io.trimfan.root.fetch;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** For each shard, the periods in which the change feed is proven to have missed nothing. Immutable. */
@@ -71,10 +71,15 @@ final class FeedCoverage {
 
     /** Returns the fraction of shards whose last proof is younger than {@code maxAgeNanos}. */
     double getProvenFraction(long maxAgeNanos, long nowNanos) {
-        long provenCount = Arrays.stream(periods)
-                .filter(period -> period != null && nowNanos - period.toNanos < maxAgeNanos)
+        long provenCount = IntStream.range(0, periods.length)
+                .filter(shard -> isProven(shard, maxAgeNanos, nowNanos))
                 .count();
         return (double) provenCount / periods.length;
+    }
+
+    boolean isProven(int shard, long maxAgeNanos, long nowNanos) {
+        Period period = periods[shard];
+        return period != null && nowNanos - period.toNanos < maxAgeNanos;
     }
 
     /** Returns the number of proofs that began after the end of the previous one. */

@@ -106,6 +106,11 @@ public final class RowCache implements ChangeListener {
         return coverage.get().getProvenFraction(CacheEntry.MAX_CHANGED_AGE_NANOS, scheduler.getNanoTime());
     }
 
+    /** Whether {@code shard} counts in {@link #getProvenFraction}. */
+    public boolean isShardProven(int shard) {
+        return coverage.get().isProven(shard, CacheEntry.MAX_CHANGED_AGE_NANOS, scheduler.getNanoTime());
+    }
+
     @Override
     public void onChanges(Scope scope, long[] ids) {
         onTransitions(

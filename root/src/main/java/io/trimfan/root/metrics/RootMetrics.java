@@ -3,6 +3,7 @@ package io.trimfan.root.metrics;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 
 /** A root's meters. None is tagged by leaf or partition, so their number does not grow with the cluster. Thread-safe. */
@@ -49,6 +51,10 @@ public final class RootMetrics {
     private final Counter ejections;
     private final Counter replacements;
     private final Counter protocolErrors;
+    /** An entry lasts as long as a connection refers to it. */
+    private final Map<String, LeafObservation> leaves =
+            new MapMaker().weakValues().makeMap();
+
     private final LongAdder totalSentBytes = new LongAdder();
     private final LongAdder totalRequiredBytes = new LongAdder();
     private final RecentSamples recentLatencyMillis = new RecentSamples();
@@ -89,6 +95,16 @@ public final class RootMetrics {
 
     public VersionMetrics getVersionMetrics(String model, String version) {
         return versions.getMeters(model, version);
+    }
+
+    /** See {@link VersionMeters#removeRetiredVersions}. */
+    public void removeRetiredVersions(Predicate<VersionMeters.Key> isSelected, long nowNanos) {
+        versions.removeRetiredVersions(isSelected, nowNanos);
+    }
+
+    /** A connection must keep the result. */
+    public LeafObservation getLeafObservation(String leafId) {
+        return leaves.computeIfAbsent(leafId, _ -> new LeafObservation());
     }
 
     public void recordBatch() {

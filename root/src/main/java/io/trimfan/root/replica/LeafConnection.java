@@ -13,6 +13,7 @@ import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.node.Role;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.admission.QueueMonitor;
+import io.trimfan.root.metrics.LeafObservation;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.transport.LeafIdentity;
@@ -55,6 +56,7 @@ public final class LeafConnection implements LinkListener {
     private final ByteBudget byteBudget;
     private final Consumer<@Nullable Throwable> closeListener;
     private final Handshake handshake;
+    private final LeafObservation observation;
     private final QueueMonitor queue;
     private final PendingRequests pendingRequests = new PendingRequests();
     private final FailureDetector detector;
@@ -82,6 +84,8 @@ public final class LeafConnection implements LinkListener {
         this.closeListener = closeListener;
         byteBudget = context.view().getByteBudget(identity.leafId(), context.workerCount());
         handshake = new Handshake(identity);
+        observation = context.metrics().getLeafObservation(identity.leafId());
+        observation.setTableStatus(tableStatus);
         queue = context.admission().getPartitionQueue(identity.partition());
         unansweredBytes = new UnansweredBytes(context.admission().getLinkBacklog());
         long nowNanos = context.scheduler().getNanoTime();
@@ -311,6 +315,7 @@ public final class LeafConnection implements LinkListener {
             case Ping ping
             when pingPending -> {
                 pingPending = false;
+                observation.recordDelay(nowNanos - ping.sentNanos());
                 detector.recordProbeAnswer(ping.sentNanos(), nowNanos);
             }
             case Announcement newAnnouncement -> {
@@ -335,6 +340,7 @@ public final class LeafConnection implements LinkListener {
                 }
                 tableStatus = status;
                 context.view().getIndexBatches().recordTableStatus(identity.leafId(), status, nowNanos);
+                observation.setTableStatus(status);
             }
             case Withdrawal _ -> replaceAnnouncement(null);
             case Message.Standby standby -> replaceStandby(standby.version());
@@ -410,6 +416,8 @@ public final class LeafConnection implements LinkListener {
     // too.
     private void handleAnswer(Message.Answer answer, long nowNanos) {
         PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
+        observation.recordDelay(
+                nowNanos - request.sentNanos - (answer instanceof ScoreReply reply ? reply.scoringNanos() : 0));
         detector.recordAnswer(request.sentNanos, nowNanos);
         if (!isLocal() && request.rowCount > 0) {
             unansweredBytes.recordAnswer(

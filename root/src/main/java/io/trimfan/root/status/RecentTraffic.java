@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestedScoreCount candidates times partitions, over all responses
  * @param lostScoreCount those of them that were unscored, or belonged to a missing partition
  * @param latency null without responses
+ * @param stages those of the {@code server-timing} header, in order; empty without responses
  */
 public record RecentTraffic(
         double seconds,
@@ -25,7 +26,8 @@ public record RecentTraffic(
         @Nullable Latency latency,
         List<FailedCalls> failedCalls,
         List<MissingResults> missingResults,
-        List<VersionTraffic> versions) {
+        List<VersionTraffic> versions,
+        List<StageTime> stages) {
     public record Latency(double p50Ms, double p90Ms, double p99Ms) {
         static Latency ofMicros(Histogram micros) {
             return new Latency(
@@ -34,6 +36,9 @@ public record RecentTraffic(
                     micros.computeQuantile(0.99) / 1e3);
         }
     }
+
+    /** {@code tailMeanMs} is the mean over the slowest 1% of the responses. */
+    public record StageTime(String stage, double meanMs, double tailMeanMs) {}
 
     /** The calls of any method that ended with one error code. */
     public record FailedCalls(String method, String code, long count) {}

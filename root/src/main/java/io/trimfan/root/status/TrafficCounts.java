@@ -13,6 +13,7 @@ import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.status.RecentTraffic.FailedCalls;
 import io.trimfan.root.status.RecentTraffic.MissingResults;
 import io.trimfan.root.status.RecentTraffic.VersionTraffic;
+import io.trimfan.root.trace.RequestTiming;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class TrafficCounts {
     private final Multiset<Failure> failures = HashMultiset.create();
     private final Multiset<MissingPartition> missingPartitions = HashMultiset.create();
     private final Map<VersionMeters.Key, VersionCounts> versions = new HashMap<>();
+    private final StageCounts stages = new StageCounts();
     private long completeCount;
     private long lateCount;
     private long missingScoreCount;
@@ -50,12 +52,17 @@ final class TrafficCounts {
         }
     }
 
+    void addStages(RequestTiming timing) {
+        stages.addTiming(timing);
+    }
+
     void addFailure(String method, String code) {
         failures.add(new Failure(method, code));
     }
 
     void addAll(TrafficCounts other) {
         latencyMicros.addCounts(other.latencyMicros, 1);
+        stages.addAll(other.stages);
         failures.addAll(other.failures);
         missingPartitions.addAll(other.missingPartitions);
         other.versions.forEach((key, counts) -> getVersionCounts(key).addAll(counts));
@@ -98,7 +105,8 @@ final class TrafficCounts {
                                 missing.partition(), missing.reason().name(), missingPartitions.count(missing)))
                         .sorted(comparing(MissingResults::partition).thenComparing(MissingResults::reason))
                         .toList(),
-                versionTraffic);
+                versionTraffic,
+                stages.listStageTimes());
     }
 
     private VersionCounts getVersionCounts(VersionMeters.Key key) {

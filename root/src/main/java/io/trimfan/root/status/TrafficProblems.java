@@ -1,10 +1,14 @@
 package io.trimfan.root.status;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.trimfan.root.status.Problem.Severity;
 import io.trimfan.root.status.RecentTraffic.FailedCalls;
 import io.trimfan.root.status.RecentTraffic.MissingResults;
 import io.trimfan.root.status.RecentTraffic.VersionTraffic;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,27 +27,10 @@ final class TrafficProblems {
     static List<Problem> findProblems(RecentTraffic traffic) {
         List<Problem> problems = new ArrayList<>();
         long responseCount = traffic.responseCount();
-        for (MissingResults missing : traffic.missingResults()) {
-            problems.add(createProblem(
-                    rateLoss(missing.count(), responseCount),
-                    "%s responses lacked partition %s (%s)"
-                            .formatted(
-                                    formatShare(missing.count(), responseCount),
-                                    missing.partition(),
-                                    missing.reason())));
-        }
-        for (VersionTraffic version : traffic.versions()) {
-            if (version.unscoredCount() > MAX_UNSCORED_FRACTION * version.candidateCount()) {
-                problems.add(createProblem(
-                        Severity.LOSS,
-                        "model %s version %s left %s candidates unscored, for example with %s"
-                                .formatted(
-                                        version.model(),
-                                        version.version(),
-                                        formatShare(version.unscoredCount(), version.candidateCount()),
-                                        version.unscoredExample())));
-            }
-        }
+        Multimaps.index(traffic.missingResults(), MissingResults::reason)
+                .asMap()
+                .forEach((reason, results) -> problems.addAll(describeMissingResults(reason, results, responseCount)));
+        problems.addAll(describeUnscoredVersions(traffic.versions()));
         if (traffic.lateCount() > 0) {
             problems.add(createProblem(
                     rateLoss(traffic.lateCount(), responseCount),
@@ -63,6 +50,50 @@ final class TrafficProblems {
                             calls.code())));
         }
         return problems;
+    }
+
+    private static List<Problem> describeMissingResults(
+            String reason, Collection<MissingResults> results, long responseCount) {
+        List<MissingResults> worstFirst = results.stream()
+                .sorted(Comparator.comparingLong(MissingResults::count).reversed())
+                .toList();
+        List<String> partitions = Lists.transform(worstFirst, MissingResults::partition);
+        boolean isMerged = results.size() > Problem.MAX_SEPARATE_COUNT;
+        String suffix =
+                isMerged ? ", and some lacked " + Problem.joinNames(partitions.subList(1, partitions.size())) : "";
+        return worstFirst.stream()
+                .limit(isMerged ? 1 : results.size())
+                .map(missing -> createProblem(
+                        rateLoss(missing.count(), responseCount),
+                        "%s responses lacked partition %s (%s)%s"
+                                .formatted(
+                                        formatShare(missing.count(), responseCount),
+                                        missing.partition(),
+                                        reason,
+                                        suffix)))
+                .toList();
+    }
+
+    private static List<Problem> describeUnscoredVersions(List<VersionTraffic> versions) {
+        List<VersionTraffic> worstFirst = versions.stream()
+                .filter(version -> version.unscoredCount() > MAX_UNSCORED_FRACTION * version.candidateCount())
+                .sorted(Comparator.comparingDouble(
+                        version -> -(double) version.unscoredCount() / version.candidateCount()))
+                .toList();
+        boolean isMerged = worstFirst.size() > Problem.MAX_SEPARATE_COUNT;
+        String suffix = isMerged ? ", and %d other versions left over 1%%".formatted(worstFirst.size() - 1) : "";
+        return worstFirst.stream()
+                .limit(isMerged ? 1 : worstFirst.size())
+                .map(version -> createProblem(
+                        Severity.LOSS,
+                        "model %s version %s left %s candidates unscored, for example with %s%s"
+                                .formatted(
+                                        version.model(),
+                                        version.version(),
+                                        formatShare(version.unscoredCount(), version.candidateCount()),
+                                        version.unscoredExample(),
+                                        suffix)))
+                .toList();
     }
 
     private static Severity rateLoss(long lostCount, long totalCount) {

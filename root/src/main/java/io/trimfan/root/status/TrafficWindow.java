@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.trace.RequestTiming;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
@@ -30,6 +31,10 @@ public final class TrafficWindow {
 
     public synchronized void recordResponse(ScoreResult result, long latencyNanos, boolean late) {
         advanceWindow().addResponse(result, latencyNanos, late);
+    }
+
+    public synchronized void recordStages(RequestTiming timing) {
+        advanceWindow().addStages(timing);
     }
 
     public synchronized void recordFailure(String method, String code) {

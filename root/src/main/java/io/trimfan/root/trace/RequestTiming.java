@@ -18,7 +18,10 @@ import java.util.List;
  * @param endTime the wall-clock time of {@code endNanos}
  */
 public record RequestTiming(long startNanos, long bodyNanos, Timeline engine, long endNanos, Instant endTime) {
-    record Stage(String name, long startNanos, long endNanos) {}
+    /** The names of {@link #listStages}. */
+    public static final List<String> STAGE_NAMES = List.of("upload", "queue", "fetch", "send", "leaf", "respond");
+
+    public record Stage(String name, long startNanos, long endNanos) {}
 
     /** Returns the value of the {@code server-timing} header (W3C Server Timing). */
     public String formatHeader(ScoreResult result) {
@@ -39,7 +42,7 @@ public record RequestTiming(long startNanos, long bodyNanos, Timeline engine, lo
                 .toString();
     }
 
-    List<Stage> listStages() {
+    public List<Stage> listStages() {
         return List.of(
                 new Stage("upload", startNanos, bodyNanos),
                 new Stage("queue", bodyNanos, engine.fetchNanos()),

@@ -1,6 +1,6 @@
 // Builds elements and formats numbers. Every string from the server becomes a text node, never markup.
 
-const NO_VALUE = "–";
+export const NO_VALUE = "–";
 
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -16,18 +16,52 @@ export function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-// Keeps unchanged nodes, so that a refresh does not close a tooltip or clear a selection.
+// Changes only what differs, so that a refresh does not close a tooltip or a section, or clear a selection.
+function updateChildren(parent, nextChildren) {
+  const children = [...parent.childNodes];
+  children.slice(nextChildren.length).forEach((child) => child.remove());
+  nextChildren.forEach((next, index) => {
+    const child = children[index];
+    if (!child) {
+      parent.append(next);
+    } else if (!isSameElement(child, next)) {
+      if (!child.isEqualNode(next)) child.replaceWith(next);
+    } else {
+      child.getAttributeNames().filter((name) => name !== "open" && !next.hasAttribute(name)).forEach((name) => child.removeAttribute(name));
+      next.getAttributeNames().filter((name) => name !== "open").forEach((name) => copyAttribute(next, child, name));
+      updateChildren(child, [...next.childNodes]);
+    }
+  });
+}
+
+function isSameElement(left, right) {
+  return left instanceof Element && left.nodeName === right.nodeName && left.dataset.key === right.dataset.key;
+}
+
+// The content security policy forbids setting "style" as an attribute.
+function copyAttribute(source, target, name) {
+  if (source.getAttribute(name) === target.getAttribute(name)) return;
+  if (name === "style") target.style.cssText = source.style.cssText;
+  else target.setAttribute(name, source.getAttribute(name));
+}
+
 export function renderChildren(id, children, emptyText = "") {
-  const current = document.getElementById(id);
-  const next = current.cloneNode(false);
-  next.append(...(children.length > 0 ? children : [createElement("span", "muted", emptyText)]));
-  if (!next.isEqualNode(current)) current.replaceChildren(...next.childNodes);
+  const next = createElement("div", "", ...(children.length > 0 ? children : [createElement("span", "muted", emptyText)]));
+  updateChildren(document.getElementById(id), [...next.childNodes]);
 }
 
 export function formatNumber(value, suffix = "") {
   if (!Number.isFinite(value)) return NO_VALUE;
   const options = Math.abs(value) >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 };
   return value.toLocaleString("en-US", options) + suffix;
+}
+
+export function formatMs(value) {
+  return formatNumber(Number.isFinite(value) ? Math.round(value * 100) / 100 : value, " ms");
+}
+
+export function formatShare(fraction) {
+  return `${Math.round(fraction * 100)}%`;
 }
 
 // Rounds down, so that 100% means all.
@@ -52,6 +86,12 @@ export function formatVersion(version) {
 
 export function createChip(state, text) {
   return createElement("span", `chip ${state}`, text);
+}
+
+// Shows a utilization from 0 to 1.
+export function createMeter(fraction) {
+  const meter = Object.assign(createElement("meter", ""), { value: fraction, high: 0.8, optimum: 0 });
+  return createElement("span", "utilization", meter, formatShare(fraction));
 }
 
 export function createTable(headings, rows) {

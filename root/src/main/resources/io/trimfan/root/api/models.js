@@ -1,57 +1,11 @@
-// The partitions with their leaves, and the traffic of each model version.
+// The traffic of each model version.
 
-import { createChip, createElement, createTable, formatLossPercent, formatNumber, formatVersion } from "./elements.js";
-
-const STATE_LABELS = {
-  stable: "stable",
-  canary: "canary",
-  other: "other version",
-  ejected: "slow",
-  unresponsive: "not answering",
-  not_serving: "not serving",
-  disconnected: "down",
-  standby: "unused",
-};
-
-export function createLegend() {
-  return Object.entries(STATE_LABELS).map(([state, label]) => createChip(state, label));
-}
+import { createChip, createTable, formatLossPercent, formatNumber, formatVersion } from "./elements.js";
 
 function getVersionState(status, model, version) {
   const deployment = status.deployments.find((candidate) => candidate.model === model);
   if (version === deployment?.stable_version) return "stable";
   return version === deployment?.canary?.version ? "canary" : "other";
-}
-
-function createReplica(status, replica) {
-  const isServing = replica.health === "SERVING";
-  const state = isServing ? getVersionState(status, replica.model, replica.version) : replica.health.toLowerCase();
-  const chip = createChip(state, `${replica.leaf_id} · ${isServing ? formatVersion(replica.version) : STATE_LABELS[state]}`);
-  chip.title = replica.address;
-  if (replica.version) chip.title += `\n${replica.feature_count} features, signature ${replica.signature_id}`;
-  return chip;
-}
-
-function isUnavailable({ model, replicas }) {
-  return model && !replicas.some(({ health }) => health === "SERVING" || health === "EJECTED");
-}
-
-function createPartition(status, partition) {
-  const replicas = partition.replicas.map((replica) => createReplica(status, replica));
-  if (replicas.length === 0) replicas.push(createChip(partition.model ? "disconnected" : "standby", "no leaves"));
-  return createElement(
-    "div",
-    isUnavailable(partition) ? "partition unavailable" : "partition",
-    createElement("h3", "", partition.partition),
-    createElement("span", "muted", partition.model ?? "no model"),
-    createElement("div", "replicas", ...replicas),
-  );
-}
-
-export function createPartitions(status) {
-  return status.partitions
-    .toSorted((left, right) => left.partition.localeCompare(right.partition, "en", { numeric: true }))
-    .map((partition) => createPartition(status, partition));
 }
 
 // A missing result has no version, so it counts for its partition's model.

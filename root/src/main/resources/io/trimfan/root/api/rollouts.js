@@ -3,6 +3,7 @@
 import { createChip, createElement, createTable, formatNumber, formatVersion } from "./elements.js";
 
 const MAX_LISTED_NAME_COUNT = 40;
+const MAX_OPEN_ROLLOUT_COUNT = 2;
 const VERDICT_STYLES = { pass: "stable", inconclusive: "standby", fail: "disconnected" };
 
 function formatNames(names) {
@@ -19,20 +20,20 @@ function isByUser(canary) {
   return canary.mode === "users" || canary.mode === "shadow";
 }
 
-function describeShare({ canary, leaf_ids, used_leaf_count }) {
+function describeShare({ canary, leaf_ids, leaf_count }) {
   if (isByUser(canary)) return `${canary.mode === "shadow" ? "shadow" : "canary"} for ${canary.percent}% of users`;
-  return `canary on ${leaf_ids.length} of ${used_leaf_count} leaves, ${canary.percent}% requested`;
+  return `canary on ${leaf_ids.length} of ${leaf_count} leaves, ${canary.percent}% requested`;
 }
 
-function createShareBar({ canary, leaf_ids, used_leaf_count }) {
+function createShareBar({ canary, leaf_ids, leaf_count }) {
   const share = createElement("div", "");
-  share.style.width = `${isByUser(canary) ? canary.percent : (100 * leaf_ids.length) / Math.max(1, used_leaf_count)}%`;
+  share.style.width = `${isByUser(canary) ? canary.percent : (100 * leaf_ids.length) / Math.max(1, leaf_count)}%`;
   return createElement("div", "bar", share);
 }
 
-function createFacts({ leaf_ids, is_on_unused_leaves, features, analysis }) {
+function createFacts({ leaf_ids, is_on_unknown_leaves, features, analysis }) {
   const facts = {
-    Leaves: formatNames(leaf_ids) + (is_on_unused_leaves ? "; also assigned to leaves that this root does not use" : ""),
+    Leaves: formatNames(leaf_ids) + (is_on_unknown_leaves ? "; also assigned to leaves that this root does not use" : ""),
     "Added features": features ? formatNames(features.added) : "unknown to this root",
     "Removed features": features ? formatNames(features.removed) : "unknown to this root",
     Requests: `canary ${formatNumber(analysis.canary.request_count)}, stable ${formatNumber(analysis.stable.request_count)}`,
@@ -45,18 +46,18 @@ function createFacts({ leaf_ids, is_on_unused_leaves, features, analysis }) {
   );
 }
 
-export function createRollout(rollout) {
+function createRollout(rollout, isOpen) {
   const { model, stable_version, canary, analysis } = rollout;
   const checks = analysis.checks.map((check) => [
     check.output === undefined ? check.name : `${check.name} of ${check.output}`,
     ...[check.stable, check.canary, check.limit].map((value) => formatNumber(value)),
     createVerdict(check.verdict),
   ]);
-  return createElement(
-    "div",
+  const details = createElement(
+    "details",
     "rollout",
     createElement(
-      "div",
+      "summary",
       "heading",
       createElement("h3", "", `${model} ${formatVersion(stable_version)} → ${formatVersion(canary.version)}`),
       createElement("span", "muted", describeShare(rollout)),
@@ -66,4 +67,11 @@ export function createRollout(rollout) {
     createFacts(rollout),
     createTable(["Check", "Stable", "Canary", "Limit", "Result"], checks),
   );
+  details.dataset.key = `${model} ${canary.version}`;
+  details.open = isOpen;
+  return details;
+}
+
+export function createRollouts(rollouts) {
+  return rollouts.map((rollout) => createRollout(rollout, rollouts.length <= MAX_OPEN_ROLLOUT_COUNT));
 }

@@ -1,8 +1,11 @@
 // Polls v1/overview and renders it.
 
+import { createBottlenecks } from "./bottlenecks.js";
+import { createChangeTables, createPublishers, createShards, createZoneTables } from "./cluster.js";
 import { createChip, createElement, renderChildren } from "./elements.js";
-import { createLegend, createPartitions, createVersionTables } from "./models.js";
-import { createRollout } from "./rollouts.js";
+import { createVersionTables } from "./models.js";
+import { createLegend, createPartitions } from "./partitions.js";
+import { createRollouts } from "./rollouts.js";
 import { createTiles } from "./tiles.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -21,15 +24,22 @@ function createProblem({ severity, text }) {
   return createElement("li", "", label, " ", text);
 }
 
-function renderOverview({ status, recent, rollouts, problems }) {
+function renderOverview(overview) {
+  const { status, recent, rollouts, problems, partitions, zones } = overview;
   document.title = `${status.root_id} · trimfan status`;
   renderChildren("identity", [`root ${status.root_id} · cluster ${status.cluster_id}`]);
   renderChildren("health", [createHealthBadge(problems)]);
   renderChildren("problems", problems.map(createProblem));
   document.getElementById("problems").hidden = problems.length === 0;
   renderChildren("tiles", createTiles(recent, status.traffic));
-  renderChildren("partitions", createPartitions(status), "No partitions.");
-  renderChildren("rollouts", rollouts.map(createRollout), "No canary is running.");
+  renderChildren("bottlenecks", createBottlenecks(overview));
+  renderChildren("legend", createLegend(partitions));
+  renderChildren("partitions", createPartitions(partitions, status), "No partitions.");
+  renderChildren("zones", createZoneTables(zones), "No leaf has a zone.");
+  renderChildren("shards", createShards(overview.store_shards));
+  renderChildren("publishers", createPublishers(overview.index, overview.publisher_ids), "This root uses no publisher.");
+  renderChildren("rollouts", createRollouts(rollouts), "No canary is running.");
+  renderChildren("changes", createChangeTables(overview.changes), "None, or the registry does not answer.");
   renderChildren("versions", createVersionTables(status, recent), "No model is deployed.");
 }
 
@@ -65,5 +75,4 @@ document.getElementById("login").addEventListener("submit", (event) => {
   sessionStorage.setItem(TOKEN_KEY, document.getElementById("token").value);
   event.target.reset();
 });
-renderChildren("legend", createLegend());
 pollStatus();

@@ -5,6 +5,7 @@ import {
   createSvgElement,
   formatBytes,
   formatLossPercent,
+  formatMs,
   formatNumber,
   formatPercent,
 } from "./elements.js";
@@ -55,7 +56,6 @@ function createTile(label, sampleKey, formatValue, detail) {
 
 export function createTiles(recent, totals) {
   recordSample(recent, totals);
-  const formatMs = (value) => formatNumber(value, " ms");
   return [
     createTile(
       "Calls per second, last 10 s",

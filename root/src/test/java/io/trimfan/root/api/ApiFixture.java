@@ -18,6 +18,7 @@ import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Metrics;
 import io.trimfan.root.featurelog.FeatureLog;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.root.trace.TraceExporter;
 import io.trimfan.store.FeatureStore;
 import java.net.URI;
@@ -36,6 +37,7 @@ public final class ApiFixture implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     public final FakeScoringService service = new FakeScoringService();
+    volatile ClusterReport cluster = ClusterReport.EMPTY;
     final FeatureStore store;
     final ApiServer server;
     final ManagedChannel channel;
@@ -68,6 +70,7 @@ public final class ApiFixture implements AutoCloseable {
                 service,
                 store,
                 Metrics.createRegistry(),
+                () -> cluster,
                 traces,
                 featureLog);
         channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort())

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.root.status.ClusterReport;
 import io.trimfan.root.status.Overview;
 import io.trimfan.root.status.Problem;
 import io.trimfan.root.status.Problem.Severity;
 import io.trimfan.root.status.RecentTraffic;
 import io.trimfan.root.status.TrafficWindow;
+import java.time.Instant;
 import java.util.List;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
@@ -55,7 +57,12 @@ class TrafficWindowTest {
         window.recordFailure("Score", "RESOURCE_EXHAUSTED");
         window.recordFailure("Score", "INVALID_ARGUMENT");
 
-        assertThat(Overview.of(SampleStatus.createStatus("r0"), window.summarizeTraffic(), List.of())
+        assertThat(Overview.of(
+                                SampleStatus.createStatus("r0"),
+                                window.summarizeTraffic(),
+                                List.of(),
+                                ClusterReport.EMPTY,
+                                Instant.EPOCH)
                         .problems())
                 .contains(
                         createProblem(Severity.LOSS, "1 of 1 responses lacked partition p1 (DEADLINE_EXCEEDED)"),

@@ -2,6 +2,7 @@ package io.trimfan.stream.subscriber;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.trimfan.node.Credentials;
 import io.trimfan.stream.wire.FrameKind;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,11 @@ public final class PublisherDirectory {
                 .map(entry -> entry.status)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns each known address with its status, which is empty while the publisher is unreachable. */
+    public Map<String, Optional<PublisherStatus>> copyStatusByAddress() {
+        return Map.copyOf(Maps.transformValues(entryByAddress, entry -> Optional.ofNullable(entry.status)));
     }
 
     /** Returns what the active publisher of the highest epoch says, or null if none is reachable. */

@@ -161,6 +161,7 @@ public final class ScoreHandler {
             lateResponses.increment();
         }
         traffic.recordResponse(result, timing.endNanos() - timing.startNanos(), late);
+        traffic.recordStages(timing);
         call.addResponseHeader(SERVER_TIMING, timing.formatHeader(result));
         if (traces != null) {
             traces.recordRequest(call.getHeaders(), result, timing, late);
