@@ -86,6 +86,75 @@ groups:
         annotations:
           summary: A root has no healthy replica of a partition.
 
+      # One slow root sees every partition as slow, so most roots must agree.
+      - alert: TrimfanPartitionDegraded
+        expr: >-
+          count by (partition, state) (trimfan_root_degraded_partition{state=~"slow|last_leaf"})
+          > scalar(count(trimfan_root_slow_leaves)) / 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} is in the state {{ $labels.state }}."
+
+      - alert: TrimfanPartitionNearCapacity
+        expr: avg by (partition) (trimfan_leaf_utilization * on (instance) group_left (partition) trimfan_leaf_info) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} uses over 80% of its capacity."
+
+      # Hosts that steal CPU time saturate a partition at any utilization. The mean wait is over 10 ms and three frames' scoring.
+      - alert: TrimfanPartitionSaturated
+        expr: >-
+          sum by (partition) (rate(trimfan_leaf_queue_seconds_total[2m]) * on (instance) group_left (partition) trimfan_leaf_info)
+          > 0.01 * sum by (partition) (rate(trimfan_leaf_scored_requests_total[2m]) * on (instance) group_left (partition) trimfan_leaf_info)
+          > 3 * sum by (partition) (rate(trimfan_leaf_scoring_seconds_total[2m]) * on (instance) group_left (partition) trimfan_leaf_info)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Frames queue at the leaves of partition {{ $labels.partition }}."
+
+      # The limit is three times the median leaf's delay, and from 30 to 100 ms, as on the status page.
+      - alert: TrimfanSlowLeaf
+        expr: >-
+          rate(trimfan_leaf_delay_seconds_sum[2m]) / (rate(trimfan_leaf_delay_seconds_count[2m]) > 0)
+          * on (instance) group_left (leaf, partition) trimfan_leaf_info
+          > scalar(clamp(3 * quantile(0.5,
+          rate(trimfan_leaf_delay_seconds_sum[2m]) / (rate(trimfan_leaf_delay_seconds_count[2m]) > 0)), 0.03, 0.1))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Leaf {{ $labels.leaf }} of partition {{ $labels.partition }} keeps reading its frames late."
+
+      - alert: TrimfanLeafLoadFailed
+        expr: trimfan_leaf_load_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load a version or its rows."
+
+      # An idle leaf pauses its stream, and lags on purpose.
+      - alert: TrimfanLeafLagging
+        expr: trimfan_leaf_lagging == 1 and trimfan_leaf_stream_paused == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lagged behind the publishers for 5 minutes."
+
+      - alert: TrimfanRolledBack
+        expr: time() - max by (model) (trimfan_root_last_rollback_timestamp_seconds) < 600
+        labels: {severity: info}
+        annotations:
+          summary: "Model {{ $labels.model }} was rolled back."
+
+      # Unlike the store nodes' metrics, this covers every kind of store, and the network to it.
+      - alert: TrimfanStoreUnreachable
+        expr: max(trimfan_root_unreachable_store_shards) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A shard of the feature store does not answer a root.
+
       # A shard whose nodes have all stopped has no series, so the second part looks a day back.
       - alert: TrimfanStoreUnwritable
         expr: >-
@@ -163,3 +232,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A root has lost the registry, or a registry member is not serving.
+
+      # A member that is down has no series, so this looks an hour back.
+      - alert: TrimfanRegistryZoneRisk
+        expr: >-
+          2 * count by (zone) (last_over_time(trimfan_registry_zone_members[1h]))
+          >= scalar(count(last_over_time(trimfan_registry_zone_members[1h])) > 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} would end the registry's quorum."

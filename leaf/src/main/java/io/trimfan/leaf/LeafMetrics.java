@@ -3,6 +3,7 @@ package io.trimfan.leaf;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -47,6 +48,8 @@ public final class LeafMetrics {
     public LeafMetrics(MeterRegistry registry) {
         delay = Timer.builder("trimfan.leaf.delay")
                 .serviceLevelObjectives(DELAY_BUCKETS)
+                .register(registry);
+        FunctionCounter.builder("trimfan.leaf.queue.seconds", queueNanos, nanos -> nanos.sum() / 1e9)
                 .register(registry);
         receivedBytes = registry.counter("trimfan.leaf.received.bytes");
         heartbeatBytes = registry.counter("trimfan.leaf.heartbeat.bytes");

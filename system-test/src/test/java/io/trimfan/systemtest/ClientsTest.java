@@ -200,8 +200,10 @@ class ClientsTest {
                 .filteredOn(name -> !name.equals("trimfan_root_sampled_output_scores_total"))
                 // This cluster has no publisher. FailoverTest checks these.
                 .filteredOn(name -> !name.matches("trimfan_publisher_(active|proof_age_seconds)"))
+                // These need zones or a fault. MonitoringTest checks them.
+                .filteredOn(name -> !name.matches("trimfan_(registry_zone|root_degraded|root_last_rollback)_.*"))
                 .isNotEmpty()
-                .allMatch(name -> metrics.contains("# TYPE " + name + " "));
+                .allMatch(name -> metrics.contains("# TYPE " + name.replaceAll("_(sum|count)$", "") + " "));
     }
 
     @Test

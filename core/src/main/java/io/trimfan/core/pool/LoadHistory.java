@@ -41,11 +41,6 @@ final class LoadHistory {
     /** If no leaf is as busy as this, heartbeats and cold caches dominate the times, and no move is needed. */
     private static final double MIN_UTILIZATION = 0.1;
 
-    /** A mean wait of both this time and this many frames' scoring is more than batches and chance cause. */
-    private static final double SATURATED_QUEUE_SECONDS = 0.01;
-
-    private static final double SATURATED_QUEUE_LENGTH = 3;
-
     /** A leaf that loses 60% of its CPU time is 2.5 times slower. */
     private static final double SLOW_FACTOR = 3;
 
@@ -149,23 +144,19 @@ final class LoadHistory {
 
     private static Sample createSample(List<LeafReport> replicas) {
         double framesPerSecond = 0;
-        double queueLength = 0;
-        double scoringLength = 0;
+        List<LeafLoad> loads = new ArrayList<>();
         List<Double> cpuSeconds = new ArrayList<>();
         List<Double> scoringSeconds = new ArrayList<>();
         for (LeafReport leaf : replicas) {
             LeafLoad load = leaf.load();
             if (load != null) {
                 framesPerSecond += load.framesPerSecond();
-                queueLength += load.framesPerSecond() * load.queueSecondsPerFrame();
-                scoringLength += load.framesPerSecond() * load.scoringSecondsPerFrame();
+                loads.add(load);
                 cpuSeconds.add(load.utilization() * leaf.threadCount() / load.framesPerSecond());
                 scoringSeconds.add(load.scoringSecondsPerFrame());
             }
         }
-        boolean saturated = queueLength
-                > Math.max(SATURATED_QUEUE_SECONDS * framesPerSecond, SATURATED_QUEUE_LENGTH * scoringLength);
-        return new Sample(framesPerSecond, saturated, cpuSeconds, scoringSeconds);
+        return new Sample(framesPerSecond, LeafLoad.isSaturated(loads), cpuSeconds, scoringSeconds);
     }
 
     private void recordSpeeds(List<LeafReport> replicas, double bestSeconds) {

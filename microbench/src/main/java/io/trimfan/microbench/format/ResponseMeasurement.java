@@ -14,6 +14,7 @@ import io.trimfan.root.api.grpc.ScoreProtobufWriter;
 import io.trimfan.root.api.json.ScoreJsonWriter;
 import io.trimfan.root.featurelog.FeatureLog;
 import io.trimfan.root.featurelog.FeatureLogOptions;
+import io.trimfan.root.metrics.LeafObservation;
 import io.trimfan.root.ranking.Ranker;
 import io.trimfan.root.ranking.Ranking;
 import io.trimfan.root.ranking.RankingSpec;
@@ -21,10 +22,12 @@ import io.trimfan.root.scoring.PartitionResult;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.root.scoring.Timeline;
 import io.trimfan.root.status.TrafficWindow;
+import io.trimfan.root.trace.RequestTiming;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,6 +84,14 @@ public final class ResponseMeasurement {
         TrafficWindow window = new TrafficWindow(System::nanoTime);
         printCost("status window", () -> {
             window.recordResponse(result, 10_000_000, false);
+            return 0;
+        });
+        RequestTiming timing = new RequestTiming(0, 0, result.timeline(), 10_000_000, Instant.EPOCH);
+        List<LeafObservation> leaves =
+                Stream.generate(LeafObservation::new).limit(PARTITION_COUNT).toList();
+        printCost("stages and leaves' delays", () -> {
+            window.recordStages(timing);
+            leaves.forEach(leaf -> leaf.recordDelay(5_000_000));
             return 0;
         });
         printCost(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where to look first. Each is null without a measurement.
  *
- * @param busiestPartition the one with the highest utilization
+ * @param busiestPartition the one with the highest utilization, among the saturated ones if there are any
  * @param slowestLeaf the one with the highest delay
  * @param medianDelayMs the delay of the median leaf
  * @param slowestStage the one that the slowest 1% of the responses spent most time in
@@ -30,7 +30,8 @@ public record Bottlenecks(
         return new Bottlenecks(
                 partitions.stream()
                         .filter(partition -> partition.utilization() != null)
-                        .max(comparing(PartitionSummary::utilization, nullsFirst(naturalOrder())))
+                        .max(comparing(PartitionSummary::saturated)
+                                .thenComparing(PartitionSummary::utilization, nullsFirst(naturalOrder())))
                         .map(PartitionSummary::partition)
                         .orElse(null),
                 leaves.stream()

@@ -123,8 +123,14 @@ final class LeafProblems {
     }
 
     private void addBusyPartitions() {
-        List<PartitionSummary> busy = selectPartitions(
-                partition -> partition.utilization() != null && partition.utilization() > MAX_UTILIZATION);
+        List<PartitionSummary> saturated = selectPartitions(PartitionSummary::saturated);
+        if (!saturated.isEmpty()) {
+            problems.add(Problem.ofWarning(
+                    "These partitions are saturated, so frames queue at their leaves: %s.",
+                    joinPartitionNames(saturated)));
+        }
+        List<PartitionSummary> busy = selectPartitions(partition ->
+                !partition.saturated() && partition.utilization() != null && partition.utilization() > MAX_UTILIZATION);
         if (!busy.isEmpty()) {
             problems.add(Problem.ofWarning(
                     "These partitions use over %.0f%% of their capacity, and need more leaves: %s.",

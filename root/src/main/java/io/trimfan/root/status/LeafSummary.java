@@ -82,9 +82,7 @@ public record LeafSummary(
         } else {
             state = classifyVersion(version, deployment);
         }
-        Double utilization = state == State.DOWN
-                ? null
-                : cluster.registry().utilizationByLeaf().get(replica.leafId());
+        Double utilization = state == State.DOWN ? null : cluster.registry().findUtilization(replica.leafId());
         return new LeafSummary(replica.leafId(), observed.zone(), state, used, version, delayMs, utilization, note);
     }
 

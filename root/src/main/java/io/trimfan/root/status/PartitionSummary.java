@@ -2,6 +2,7 @@ package io.trimfan.root.status;
 
 import com.google.common.collect.Maps;
 import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.pool.LeafLoad;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.PartitionStatus;
 import java.util.List;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * One partition with all of its leaves.
  *
  * @param utilization the mean of its leaves', or null if none reports one
+ * @param saturated see {@link LeafLoad#isSaturated}
  */
 public record PartitionSummary(
         String partition,
         @Nullable String model,
         State state,
         @Nullable Double utilization,
+        boolean saturated,
         List<LeafSummary> leaves) {
     /** A leaf is slow if its delay is this many times the median leaf's, within the next two bounds. */
     private static final double SLOW_DELAY_FACTOR = 3;
@@ -53,6 +56,10 @@ public record PartitionSummary(
                             partition.model(),
                             classifyPartition(partition, leaves),
                             Statistics.computeMean(leaves, LeafSummary::utilization),
+                            LeafLoad.isSaturated(leaves.stream()
+                                    .map(leaf -> cluster.registry().findLoad(leaf.leafId()))
+                                    .filter(Objects::nonNull)
+                                    .toList()),
                             leaves);
                 })
                 .toList();

@@ -9,22 +9,22 @@ import io.trimfan.core.pool.LeafReport;
 import io.trimfan.registry.admin.RegisteredLeaf;
 import io.trimfan.registry.storage.RecordReader;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that a root does not watch, and reads only while its status page is open.
  *
  * @param leaves by ID, also those outside the root's subset
- * @param utilizationByLeaf from 0 to 1
+ * @param leafReports by ID
  * @param publisherIds by address
  * @param changes the last ones of each model, latest first
  */
 public record RegistryReport(
         Map<String, RegisteredLeaf> leaves,
-        Map<String, Double> utilizationByLeaf,
+        Map<String, LeafReport> leafReports,
         Map<String, String> publisherIds,
         List<Change> changes) {
     public static final RegistryReport EMPTY = new RegistryReport(Map.of(), Map.of(), Map.of(), List.of());
@@ -37,22 +37,28 @@ public record RegistryReport(
     static RegistryReport readReport(RecordReader reader) {
         return new RegistryReport(
                 Maps.uniqueIndex(RegisteredLeaf.readLeaves(reader, _ -> true), RegisteredLeaf::getLeafId),
-                readUtilizations(reader),
+                Maps.uniqueIndex(reader.listLeafReports(), LeafReport::leafId),
                 reader.listPublishers().stream()
                         .collect(Collectors.toMap(
                                 PublisherRecord::address, PublisherRecord::publisherId, (first, _) -> first)),
                 listChanges(reader.listDeployments()));
     }
 
-    private static Map<String, Double> readUtilizations(RecordReader reader) {
-        Map<String, Double> utilizations = new HashMap<>();
-        for (LeafReport report : reader.listLeafReports()) {
-            LeafLoad load = report.load();
-            if (report.state() == LeafReport.State.READY) {
-                utilizations.put(report.leafId(), load == null ? 0 : load.utilization());
-            }
+    /** Returns null unless the leaf serves. */
+    @Nullable
+    Double findUtilization(String leafId) {
+        LeafReport report = leafReports.get(leafId);
+        if (report == null || report.state() != LeafReport.State.READY) {
+            return null;
         }
-        return utilizations;
+        LeafLoad load = report.load();
+        return load == null ? 0 : load.utilization();
+    }
+
+    @Nullable
+    LeafLoad findLoad(String leafId) {
+        LeafReport report = leafReports.get(leafId);
+        return report == null ? null : report.load();
     }
 
     private static List<Change> listChanges(List<Deployment> deployments) {

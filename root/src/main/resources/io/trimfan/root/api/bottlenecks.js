@@ -11,26 +11,25 @@ function createPanel(id, label, name, detail, headings, rows) {
     createElement("span", "muted", label),
     createElement("strong", "", name ?? NO_VALUE),
     createElement("small", "muted", detail),
-    rows.length > 0 ? createTable(headings, rows) : "",
+    rows.length > 0 ? createTable(headings, rows.slice(0, ROW_COUNT)) : "",
   );
 }
 
-function selectHighest(entries, key) {
-  return entries
-    .filter((entry) => entry[key] !== null)
-    .sort((left, right) => right[key] - left[key])
-    .slice(0, ROW_COUNT);
+function sortDescending(entries, key) {
+  return entries.filter((entry) => entry[key] !== null).sort((left, right) => right[key] - left[key]);
 }
 
 function createPartitionPanel({ busiest_partition }, partitions) {
-  const busiest = selectHighest(partitions, "utilization");
+  const busiest = sortDescending(sortDescending(partitions, "utilization"), "saturated");
   return createPanel(
     "busiestPartition",
     "Partition closest to its capacity",
     busiest_partition,
-    busiest_partition ? `Its leaves' threads are ${formatShare(busiest[0].utilization)} busy` : "No leaf has reported its load",
+    busiest_partition
+      ? `Its leaves' threads compute ${formatShare(busiest[0].utilization)} of the time${busiest[0].saturated ? ", and frames queue" : ""}`
+      : "No leaf has reported its load",
     ["Partition", "Model", "Leaves", "Busy"],
-    busiest.map(({ partition, model, leaves, utilization }) => [partition, model ?? NO_VALUE, leaves.length, createMeter(utilization)]),
+    busiest.map((entry) => [entry.partition, entry.model ?? NO_VALUE, entry.leaves.length, createMeter(entry)]),
   );
 }
 
@@ -44,7 +43,7 @@ function createLeafPanel({ slowest_leaf, median_delay_ms }, partitions) {
       ? `${formatMs(slowest_leaf.delay_ms)} besides scoring, and the median leaf ${formatMs(median_delay_ms)}`
       : "No leaf has answered lately",
     ["Leaf", "Partition", "Zone", "Delay"],
-    selectHighest(leaves, "delay_ms").map((leaf) => [leaf.leaf_id, leaf.partition, leaf.zone ?? NO_VALUE, formatMs(leaf.delay_ms)]),
+    sortDescending(leaves, "delay_ms").map((leaf) => [leaf.leaf_id, leaf.partition, leaf.zone ?? NO_VALUE, formatMs(leaf.delay_ms)]),
   );
 }
 

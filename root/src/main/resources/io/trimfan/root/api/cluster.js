@@ -24,7 +24,7 @@ export function createZoneTables(zones) {
     formatFaultCount(zone.failed_count, "disconnected"),
     formatFaultCount(zone.slow_count, "slow"),
     formatMs(zone.delay_ms),
-    zone.utilization === null ? NO_VALUE : createMeter(zone.utilization),
+    zone.utilization === null ? NO_VALUE : createMeter(zone),
   ]);
   return rows.length > 0 ? [createTable(["Zone", "Leaves", "Used", "Failed", "Slow", "Delay", "Busy"], rows)] : [];
 }

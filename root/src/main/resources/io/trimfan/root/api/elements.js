@@ -88,10 +88,10 @@ export function createChip(state, text) {
   return createElement("span", `chip ${state}`, text);
 }
 
-// Shows a utilization from 0 to 1.
-export function createMeter(fraction) {
-  const meter = Object.assign(createElement("meter", ""), { value: fraction, high: 0.8, optimum: 0 });
-  return createElement("span", "utilization", meter, formatShare(fraction));
+export function createMeter({ utilization, saturated }) {
+  if (saturated) return createElement("span", "utilization saturated", createChip("slow", "saturated"));
+  const meter = Object.assign(createElement("meter", ""), { value: utilization, high: 0.8, optimum: 0 });
+  return createElement("span", "utilization", meter, formatShare(utilization));
 }
 
 export function createTable(headings, rows) {

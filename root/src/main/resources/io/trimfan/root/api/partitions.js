@@ -83,7 +83,7 @@ export function createPartitions(partitions, status) {
         `partition ${{ UNAVAILABLE: "unavailable", SLOW: "delayed" }[partition.state] ?? ""}`,
         createElement("h3", "", partition.partition),
         createElement("span", "muted", partition.model ?? "no model"),
-        partition.utilization === null ? "" : createMeter(partition.utilization),
+        partition.utilization === null ? "" : createMeter(partition),
         createElement("div", "replicas", ...createLeaves(partition, replicaById, isCompact)),
       ),
     );

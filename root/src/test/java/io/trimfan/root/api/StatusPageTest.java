@@ -121,10 +121,13 @@ class StatusPageTest {
                     .filter(leaf -> leaf.zone.equals("b"))
                     .forEach(SampleCluster.Leaf::kill);
             cluster.listLeaves("p8").forEach(SampleCluster.Leaf::kill);
+            cluster.listLeaves("p9").forEach(leaf -> leaf.queueSeconds = 0.02);
             api.cluster = cluster.createReport();
             api.service.status = cluster.createStatus();
             page.waitForText("#problems", text -> text.contains("In zone b, 100 of 100", "Partition p8 cannot score"));
-            assertThat(page.readText("#problems li").lines()).hasSizeLessThan(8);
+            assertThat(page.readText("#problems li").lines()).hasSizeLessThan(9);
+            assertThat(page.readText(".busiestPartition strong, .busiestPartition .chip"))
+                    .isEqualTo("p9\nsaturated");
             assertThat(page.readText("#rollouts dl")).as("a section stays open").contains("Leaves");
             assertReadable(page, "lost-zone");
         }

@@ -81,6 +81,15 @@ class OverviewTest {
     }
 
     @Test
+    void partitionWhoseHostsStealItsTimeIsClosestToItsCapacity() {
+        cluster.listLeaves("p31").forEach(leaf -> leaf.utilization = 0.79);
+        cluster.listLeaves("p9").forEach(leaf -> leaf.queueSeconds = 0.02);
+
+        assertThat(createOverview().bottlenecks().busiestPartition()).isEqualTo("p9");
+        assertThat(listProblems()).singleElement().asString().contains("saturated", "p9");
+    }
+
+    @Test
     void loadingAndLaggingLeavesAreShownButOnlyAFailedLoadIsAProblem() {
         cluster.leaves.get("p0-0").lagging = true;
         cluster.leaves.get("p0-1").health = Health.EJECTED;

@@ -7,6 +7,8 @@ import io.trimfan.core.deployment.HistoryEntry;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.Revision;
+import io.trimfan.core.pool.LeafLoad;
+import io.trimfan.core.pool.LeafReport;
 import io.trimfan.registry.admin.RegisteredLeaf;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.Health;
@@ -64,6 +66,7 @@ public final class SampleCluster {
         public String version;
         public double delayMs;
         public double utilization;
+        public double queueSeconds;
         public @Nullable String error;
 
         private Leaf(String partition, int index, String version) {
@@ -152,7 +155,7 @@ public final class SampleCluster {
     public ClusterReport createReport() {
         Map<String, ClusterReport.Leaf> observed = new HashMap<>();
         Map<String, RegisteredLeaf> registered = new HashMap<>();
-        Map<String, Double> utilizations = new HashMap<>();
+        Map<String, LeafReport> reports = new HashMap<>();
         for (Leaf leaf : leaves.values()) {
             TableStatus tables = leaf.lagging
                     ? new TableStatus(Set.of(), List.of(new TablePosition(new StreamPosition(Map.of()), 0, 0)), false)
@@ -164,7 +167,11 @@ public final class SampleCluster {
                     new RegisteredLeaf(
                             new LeafEndpoint(leaf.leafId, leaf.partition, "10.0.1.1:7200", leaf.zone),
                             leaf.online ? createRecord(leaf) : null));
-            utilizations.put(leaf.leafId, leaf.utilization);
+            LeafLoad load = new LeafLoad(4000, leaf.utilization, 200e-6, leaf.queueSeconds);
+            reports.put(
+                    leaf.leafId,
+                    LeafReport.createInitial(leaf.leafId, "10.0.1.1", leaf.zone, 4, true)
+                            .withStatus(leaf.partition, LeafReport.State.READY, load));
         }
         Map<String, String> publisherIds = new HashMap<>();
         IntStream.range(0, publishers.size())
@@ -174,7 +181,7 @@ public final class SampleCluster {
                 departures,
                 shards,
                 new ClusterReport.Index(10_000_000, indexAgeSeconds, publishers),
-                new RegistryReport(registered, utilizations, publisherIds, changes));
+                new RegistryReport(registered, reports, publisherIds, changes));
     }
 
     private static boolean isConnected(Leaf leaf) {
