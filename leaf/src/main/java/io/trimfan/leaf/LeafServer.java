@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.core.BackgroundPriority;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
@@ -122,7 +123,18 @@ public final class LeafServer implements AutoCloseable {
                 node.id(),
                 scheduler,
                 this::watchPartition,
-                this::loadModel,
+                new ModelLoader() {
+                    @Override
+                    public CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
+                        return loadModel(name, _ -> {});
+                    }
+
+                    @Override
+                    public CompletableFuture<LoadedModel> loadModel(
+                            ModelVersion name, Consumer<Signature> signatureListener) {
+                        return startLoad(name, signatureListener);
+                    }
+                },
                 options.allowsRowReuse() ? tables : new FixedTables(Map.of()),
                 tableMemory);
         LeafGauges gauges = new LeafGauges(meterRegistry, node.zone());
@@ -240,7 +252,7 @@ public final class LeafServer implements AutoCloseable {
         roots.runPause(System::gc);
     }
 
-    private CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
+    private CompletableFuture<LoadedModel> startLoad(ModelVersion name, Consumer<Signature> signatureListener) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     if (isServing()) {
@@ -254,6 +266,7 @@ public final class LeafServer implements AutoCloseable {
                     LoadedModel model = LoadedModel.importArtifact(artifact, digest);
                     SignatureCodec.encodeSignature(model.getSignature());
                     if (node.warmUp()) {
+                        signatureListener.accept(model.getSignature());
                         warmUpModel(model);
                     }
                     return model;

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,9 @@ public final class ModelManager {
     private final Set<Runnable> listeners = new CopyOnWriteArraySet<>();
     private final Map<ModelVersion, LoadedModel> loadedModels = new LinkedHashMap<>();
     private final Set<ModelVersion> pendingLoads = new HashSet<>();
+    /** The pending versions whose rows load during their warm-up, which takes 10 s or more in a new process. */
+    private final Map<ModelVersion, Signature> warmingSignatures = new LinkedHashMap<>();
+
     private final Map<ModelVersion, LoadError> loadErrors = new LinkedHashMap<>();
     private final Deque<LoadedModel> drainingModels = new ArrayDeque<>();
     private final RegistryRecords records = new RegistryRecords();
@@ -187,11 +191,12 @@ public final class ModelManager {
     /** Tells the table loader of a change of the versions, and reads its state. */
     private void retainTables(@Nullable Deployment deployment) {
         tables = tableLoader.getState();
-        List<Signature> signatures = Streams.concat(
+        Stream<Signature> loadedSignatures = Streams.concat(
                         Stream.ofNullable(activeModel),
                         loadedModels.values().stream().filter(model -> !isDeferred(model, deployment)),
                         drainingModels.stream())
-                .map(LoadedModel::getSignature)
+                .map(LoadedModel::getSignature);
+        List<Signature> signatures = Stream.concat(loadedSignatures, warmingSignatures.values().stream())
                 .distinct()
                 .toList();
         if (!signatures.equals(retainedSignatures)) {
@@ -391,8 +396,16 @@ public final class ModelManager {
     private void startLoad(ModelVersion name, long retryDelayNanos) {
         long loadEpoch = epoch;
         long loadReleaseCount = releaseCount;
-        var _ = loader.loadModel(name)
+        Consumer<Signature> signatureListener = signature -> scheduler.execute(() -> {
+            // On a serving leaf, the warm-up is short, and would compete with the rows for the cores that frames leave.
+            if (activeModel == null) {
+                warmingSignatures.put(name, signature);
+                reconcileModels();
+            }
+        });
+        var _ = loader.loadModel(name, signatureListener)
                 .whenComplete((model, failure) -> scheduler.execute(() -> {
+                    warmingSignatures.remove(name);
                     if (failure == null) {
                         pendingLoads.remove(name);
                         loadErrors.remove(name);

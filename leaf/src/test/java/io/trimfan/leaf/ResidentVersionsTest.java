@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.catalog.Catalog;
+import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ChangeRequest;
 import io.trimfan.core.deployment.Deployment;
@@ -23,6 +24,7 @@ import io.trimfan.transport.ManualScheduler;
 import io.trimfan.transport.Message.DesiredState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +40,7 @@ class ResidentVersionsTest {
     private final TableMemory memory = new TableMemory(8 << 20);
     private final ResidentTables tables =
             new ResidentTables(scheduler, stream, memory, new StreamBudget(0), "p0", new SimpleMeterRegistry());
-    private final ModelManager models = new ModelManager(
+    private ModelManager models = new ModelManager(
             new LeafIdentity("cluster", "p0", "p0-0"), scheduler, ResidentVersionsTest::loadModel, tables);
     private Deployment deployment = Deployment.of("click", "abcdef", 1, CHANGE);
     private long nowMillis;
@@ -52,6 +54,32 @@ class ResidentVersionsTest {
         sendBatch();
 
         assertServing("abcdef", true);
+    }
+
+    @Test
+    void startingLeafLoadsRowsDuringTheWarmUpAndDropsThemIfThatFails() {
+        CompletableFuture<LoadedModel> warmUp = new CompletableFuture<>();
+        ModelLoader loader = new ModelLoader() {
+            @Override
+            public CompletableFuture<LoadedModel> loadModel(ModelVersion name) {
+                return warmUp;
+            }
+
+            @Override
+            public CompletableFuture<LoadedModel> loadModel(ModelVersion name, Consumer<Signature> signatureListener) {
+                signatureListener.accept(
+                        ResidentVersionsTest.loadModel(name).join().getSignature());
+                return warmUp;
+            }
+        };
+        models = new ModelManager(models.getIdentity(), scheduler, loader, tables);
+        startLeaf(List.of("publisher:1"));
+        assertThat(stream.listStreamedFeatures()).containsExactly("abcdef");
+
+        warmUp.completeExceptionally(new IllegalStateException("the warm-up has failed"));
+        advanceMillis(1);
+
+        assertThat(stream.listStreamedFeatures()).isEmpty();
     }
 
     @Test

@@ -98,8 +98,8 @@ public final class PublisherEngine {
         server = new StreamServer(
                 table,
                 settings.credentials(),
+                settings.senders(),
                 new PublisherStatus(instanceId, false, false, false, History.EMPTY, ""),
-                settings.maxBlockOrdinalCount(),
                 residentSet,
                 meterRegistry);
         directory =

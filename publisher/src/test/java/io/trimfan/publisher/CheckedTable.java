@@ -18,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** A leaf's table, which checks every value that it gets against the store's history. */
@@ -34,6 +36,7 @@ final class CheckedTable implements RelayListener {
     long copyCount;
     long batchCount;
     long byteCount;
+    DoubleToLongFunction loadDelay = _ -> 0;
 
     private final SimulatedStore store;
     private Signature features;
@@ -106,16 +109,26 @@ final class CheckedTable implements RelayListener {
     }
 
     @Override
+    public long computeLoadDelayNanos(double loadedFraction) {
+        return loadDelay.applyAsLong(loadedFraction);
+    }
+
+    @Override
     public boolean isIntact() {
         return true;
     }
 
     @Override
-    public int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
-        int endOrdinal = Math.min(toOrdinal, fromOrdinal + 10);
-        int[] ordinals = IntStream.range(fromOrdinal, endOrdinal)
-                .filter(entryByOrdinal::containsKey)
+    public int exportRows(int fromOrdinal, int toOrdinal, IntUnaryOperator selector, Consumer<ConvertedRows> sink) {
+        int[] selected = IntStream.iterate(
+                        selector.applyAsInt(fromOrdinal),
+                        ordinal -> ordinal < toOrdinal,
+                        ordinal -> selector.applyAsInt(ordinal + 1))
+                .limit(10)
                 .toArray();
+        int endOrdinal = selected.length < 10 ? toOrdinal : selected[9] + 1;
+        int[] ordinals =
+                IntStream.of(selected).filter(entryByOrdinal::containsKey).toArray();
         byte[] bytes = new byte[ordinals.length * Long.BYTES];
         for (int index = 0; index < ordinals.length; index++) {
             Bytes.setLong(bytes, index * Long.BYTES, entryByOrdinal.get(ordinals[index]).revision);

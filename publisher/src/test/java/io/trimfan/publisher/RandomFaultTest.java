@@ -30,6 +30,7 @@ final class RandomFaultTest {
 
     private SimulatedCluster cluster;
     private SplittableRandom random;
+    private int minRelayedBatchBytes = Integer.MAX_VALUE;
     private Map<Long, SimulatedStore.Version> backup;
 
     static LongStream listSeeds() {
@@ -57,12 +58,25 @@ final class RandomFaultTest {
         });
     }
 
+    /** Every table that has a peer on its publisher is redirected. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void tablesWithRelayedBatchesConverge(long seed) {
+        minRelayedBatchBytes = 0;
+        runFaults(seed, () -> {
+            while (cluster.tables.size() < 10) {
+                cluster.addRelayingTable(CLICKS, QUALITY);
+            }
+        });
+    }
+
     private void runFaults(long seed, Runnable actionBeforeFault) {
         cluster = new SimulatedCluster(seed, 300, 1 + (int) (seed % 3));
         random = cluster.random;
         // Few spare ordinals are reused early, and blocks of a few ordinals let a fault interrupt a pass.
         cluster.limits = new TableLimits(1 << 30, random.nextBoolean() ? 150 : 100_000);
         cluster.maxBlockOrdinalCount = random.nextInt(2, 40);
+        cluster.minRelayedBatchBytes = minRelayedBatchBytes;
         backup = new TreeMap<>(cluster.store.currentVersions);
         cluster.setWriteRate(60);
         cluster.addIndex();

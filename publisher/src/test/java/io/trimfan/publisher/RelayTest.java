@@ -97,6 +97,19 @@ final class RelayTest {
     }
 
     @Test
+    void loadFollowsItsListenersPace() {
+        SimulatedCluster large = new SimulatedCluster(5, 50_000, 1);
+        large.maxBlockOrdinalCount = 1000;
+        large.startPublishers();
+        CheckedTable table = large.addTable(EMBEDDING);
+        long startNanos = large.network.getNanoTime();
+        table.loadDelay = fraction -> startNanos + (long) (fraction * 8e9) - large.network.getNanoTime();
+
+        // The last window needs no acknowledgement.
+        assertThat(large.network.runUntil(() -> table.batchCount > 0, 8_000)).isGreaterThan(4_000);
+    }
+
+    @Test
     void relayWithoutTheTokenNeitherFeedsNorReadsATable() {
         CheckedTable first = addSlowTable();
         cluster.network.runForMillis(300);

@@ -15,6 +15,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.node.Credentials;
 import io.trimfan.publisher.SimulatedNetwork.Node;
+import io.trimfan.publisher.serving.SenderSettings;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.stream.StreamClient;
 import io.trimfan.stream.relay.RelayServer;
@@ -61,6 +62,7 @@ final class SimulatedCluster {
     SimulatedStore store;
     TableLimits limits = new TableLimits(1 << 30, 100_000);
     int maxBlockOrdinalCount = 100;
+    int minRelayedBatchBytes = Integer.MAX_VALUE;
 
     private final int entityCount;
     private int writeRate;
@@ -96,7 +98,11 @@ final class SimulatedCluster {
         MeterRegistry meters = new SimpleMeterRegistry();
         PublisherEngine engine = new PublisherEngine(
                 new PublisherSettings(
-                        "publisher-" + index, credentials, limits, random.nextLong(), maxBlockOrdinalCount),
+                        "publisher-" + index,
+                        credentials,
+                        limits,
+                        random.nextLong(),
+                        new SenderSettings(maxBlockOrdinalCount, minRelayedBatchBytes)),
                 node,
                 node,
                 publisherStore.connect(node),

@@ -67,6 +67,26 @@ final class SourceSelectionTest {
         assertThat(standbys.getFirst().readMeter("subscriptions")).isEqualTo(TABLE_COUNT + 1);
     }
 
+    @Test
+    void subscribersWaitForTheStandbysAfterATakeover() {
+        standbys.forEach(standby -> standby.node().maxLatencyNanos = 100_000_000);
+        active.node().crash();
+
+        for (int step = 0; step < 300; step++) {
+            cluster.network.runForMillis(10);
+            assertThat(cluster.listActivePublishers())
+                    .allMatch(publisher -> publisher.readMeter("subscriptions") <= TABLE_COUNT / 2.0);
+        }
+        cluster.checkConvergence(2_000);
+    }
+
+    @Test
+    void subscribersUseTheActivePublisherOnceNoStandbyIsLeft() {
+        standbys.forEach(standby -> standby.node().crash());
+
+        cluster.checkConvergence(4_000);
+    }
+
     private List<Double> listSubscriptionCounts() {
         return standbys.stream()
                 .map(standby -> standby.readMeter("subscriptions"))

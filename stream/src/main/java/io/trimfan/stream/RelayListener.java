@@ -2,6 +2,7 @@ package io.trimfan.stream;
 
 import io.trimfan.resident.ConvertedRows;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /** A table that can load from another leaf's table of the same features, and serve such a load. */
 public interface RelayListener extends RowListener {
@@ -14,5 +15,5 @@ public interface RelayListener extends RowListener {
     boolean isLeafServing();
 
     /** See {@link io.trimfan.resident.table.RowTable#exportRows}. */
-    int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink);
+    int exportRows(int fromOrdinal, int toOrdinal, IntUnaryOperator selector, Consumer<ConvertedRows> sink);
 }

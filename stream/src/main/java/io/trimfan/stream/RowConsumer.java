@@ -11,13 +11,17 @@ import io.trimfan.stream.wire.BlockHeader;
 import io.trimfan.stream.wire.EntryReader;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.Position;
 import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.RowCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
 import io.trimfan.transport.TablePosition;
 import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The subscription of one of a leaf's tables. */
 final class RowConsumer implements StreamConsumer {
@@ -28,6 +32,14 @@ final class RowConsumer implements StreamConsumer {
 
     /** Keeps 0.7 GB/s flowing over a round trip of 10 ms. On a leaf that serves, so many queued bytes would delay frames. */
     private static final int IDLE_LOAD_WINDOW_BYTES = 6 << 20;
+
+    /** The part of a table that can get its batches from a relay. */
+    interface RelayParticipant {
+        @Nullable
+        RelayOffer takeOffer();
+
+        void onRedirection(String address);
+    }
 
     private final RowListener listener;
     private final SubscriberState state = new SubscriberState();
@@ -41,7 +53,10 @@ final class RowConsumer implements StreamConsumer {
     private int connectionBatchCount;
     private boolean isTruncationUnconfirmed;
     private boolean closed;
-    private Runnable progressListener = () -> {};
+    private boolean hasEndedBatch;
+    private boolean isCaughtUp;
+    private Consumer<Progress> progressListener = _ -> {};
+    private @Nullable RelayParticipant relayParticipant;
 
     RowConsumer(Signature features, RowListener listener) {
         decoder = new RowCodec.Decoder(features);
@@ -71,8 +86,21 @@ final class RowConsumer implements StreamConsumer {
     }
 
     /** {@code newListener} runs after each change of the position. */
-    void setProgressListener(Runnable newListener) {
+    void setProgressListener(Consumer<Progress> newListener) {
         progressListener = newListener;
+    }
+
+    void setRelayParticipant(RelayParticipant participant) {
+        relayParticipant = participant;
+    }
+
+    /** See {@link io.trimfan.stream.relay.RelayedTable#hasEndedBatch}. */
+    boolean hasEndedBatch() {
+        return hasEndedBatch;
+    }
+
+    boolean isCaughtUp() {
+        return isCaughtUp;
     }
 
     TablePosition getPosition() {
@@ -112,6 +140,7 @@ final class RowConsumer implements StreamConsumer {
 
     @Override
     public SubscriptionRequest startConnection(History history) {
+        hasEndedBatch &= history.equals(state.getHistory());
         state.adoptHistory(history);
         byteLimit = getByteAllowance();
         receivedBytes = 0;
@@ -148,8 +177,27 @@ final class RowConsumer implements StreamConsumer {
                     state.getForkedOrdinals().set(entries.readOrdinal());
                 }
             }
+            case REDIRECTION -> {
+                if (relayParticipant == null) {
+                    throw new ProtocolException("unexpected stream frame %s for a table without relays", kind);
+                }
+                relayParticipant.onRedirection(reader.readJson(String.class));
+            }
             default -> throw new ProtocolException("unexpected stream frame %s for a table", kind);
         }
+    }
+
+    @Override
+    public @Nullable RelayOffer takeRelayOffer() {
+        return relayParticipant == null ? null : relayParticipant.takeOffer();
+    }
+
+    @Override
+    public long getAcknowledgementDelayNanos() {
+        Position position = state.getPosition();
+        return position.baseBatch() == 0
+                ? listener.computeLoadDelayNanos((double) position.nextOrdinal() / Math.max(1, ordinalCount))
+                : 0;
     }
 
     @Override
@@ -163,7 +211,11 @@ final class RowConsumer implements StreamConsumer {
     @Override
     public void onProgress(Progress progress) {
         state.setPosition(progress.position());
-        progressListener.run();
+        if (progress.endsBatch()) {
+            hasEndedBatch = true;
+            isCaughtUp = progress.caughtUp();
+        }
+        progressListener.accept(progress);
         if (progress.caughtUp()) {
             if (++connectionBatchCount == CONFIRMATION_BATCH_COUNT) {
                 confirmTruncation(progress.position().baseBatch());

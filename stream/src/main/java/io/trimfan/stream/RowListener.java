@@ -18,6 +18,11 @@ public interface RowListener {
     /** The rows so far include every row of one batch. The first call ends the load. */
     void onBatchEnd();
 
+    /** Returns how long a load that has reached {@code loadedFraction} of the ordinals should wait for other work. */
+    default long computeLoadDelayNanos(double loadedFraction) {
+        return 0;
+    }
+
     /** Counts a message of {@code byteCount} bytes on the wire, other than a heartbeat, before its content is passed on. */
     void onBytes(int byteCount);
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The subscriptions of a root or a leaf. Without any, or a channel, it has no connection and no timer. */
 public final class StreamClient implements RowStream {
-    private record Relay(RelayServer server, SourceSelector sources) {}
+    private record Relay(RelayServer server, String address, SourceSelector sources) {}
 
     private final Scheduler scheduler;
     private final PublisherDirectory directory;
@@ -50,12 +50,12 @@ public final class StreamClient implements RowStream {
     }
 
     /**
-     * Lets the tables of later {@link RelayListener}s load from other leaves, and serves them through {@code server}, which listens at
+     * Lets the tables of later {@link RelayListener}s get their rows from other leaves, and serves them through {@code server}, which listens at
      * {@code address}.
      */
     public void enableRelay(RelayServer server, String address) {
         server.setClusterId(directory.getClusterId());
-        relay = new Relay(server, new SourceSelector(directory, address, this::selectPublisher));
+        relay = new Relay(server, address, new SourceSelector(directory, address, this::selectPublisher));
     }
 
     @Override
@@ -90,12 +90,19 @@ public final class StreamClient implements RowStream {
             return new OpenRowSubscription(consumer, null);
         }
         RelayServer server = relay.server;
-        RelayedLoad load = new RelayedLoad(consumer, table);
+        RelayedLoad load = new RelayedLoad(consumer, table, relay.address, () -> {
+            selectPublisher();
+            server.sendBlocks();
+        });
+        consumer.setRelayParticipant(load);
         server.addTable(load);
         SourceSelector sources = relay.sources;
         sources.addLoad(load);
         OpenRowSubscription subscription = new OpenRowSubscription(consumer, load);
-        consumer.setProgressListener(() -> {
+        consumer.setProgressListener(progress -> {
+            if (progress.caughtUp()) {
+                load.getBatchSource().recordBatch();
+            }
             server.sendBlocks();
             if (subscription.isLoading && !load.isLoading()) {
                 scheduler.execute(this::selectPublisher);
@@ -104,6 +111,9 @@ public final class StreamClient implements RowStream {
         subscription.subscriber.setFailureListener(() -> {
             if (load.isLoading()) {
                 sources.handleFailure(load);
+            } else if (!load.followsPublisher()) {
+                load.getBatchSource().handleFailure();
+                selectPublisher();
             }
         });
         return subscription;
@@ -132,7 +142,7 @@ public final class StreamClient implements RowStream {
     private void handleTick() {
         tick = scheduler.schedule(PublisherDirectory.TICK_NANOS, this::handleTick);
         directory.handleTick();
-        subscriptions.forEach(subscription -> subscription.subscriber.handleTick());
+        subscriptions.forEach(OpenSubscription::handleTick);
         if (relay != null) {
             relay.sources.handleTick();
         }
@@ -156,7 +166,21 @@ public final class StreamClient implements RowStream {
 
         final void setPublisher(@Nullable String address) {
             isLoading = load != null && load.isLoading();
-            subscriber.setAddress(load == null || relay == null ? address : relay.sources.selectAddress(load, address));
+            if (load == null || relay == null) {
+                subscriber.setAddress(address);
+                return;
+            }
+            String source = relay.sources.selectAddress(load, address);
+            String batchRelay = load.selectBatchRelay();
+            subscriber.setAddress(batchRelay == null ? source : batchRelay);
+        }
+
+        /** The tick of the {@link SourceSelector} then selects the address. */
+        final void handleTick() {
+            subscriber.handleTick();
+            if (load != null) {
+                load.handleTick();
+            }
         }
 
         @Override

@@ -316,7 +316,9 @@ final class ResponseCheck {
             case "ENTITY_NOT_FOUND" ->
                 feature.scope() == Scope.CANDIDATE && row == null && !isLoadedCandidate(unscored.getIndex());
             case "GROUP_NOT_WRITTEN" -> row != null && mayLackGroup;
-            case "FETCH_FAILED" -> mayLackGroup;
+            // A resident row keeps its revision in the response, although a lagging leaf needed values that were not
+            // fetched.
+            case "FETCH_FAILED" -> mayLackGroup || feature.scope() == Scope.CANDIDATE;
             default -> false;
         };
     }

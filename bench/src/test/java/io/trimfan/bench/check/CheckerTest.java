@@ -310,6 +310,18 @@ class CheckerTest {
     }
 
     @Test
+    void failedFetchOfAResidentRowIsIncompleteButNoViolation() throws IOException {
+        time = CANARY_TIME + 1;
+        PartitionResult.Builder lagging = createResponse(UPDATED, "2").getResults(0).toBuilder();
+        lagging.getUnscoredBuilderList().forEach(unscored -> unscored.setReason("FETCH_FAILED"));
+        ScoreResponse.Builder response =
+                createResponse(BACKFILLED, "2").setResults(0, lagging).setComplete(false);
+
+        assertViolations(response);
+        assertThat(checkResponse(response).outcomes().getFirst().kind()).isEqualTo(Outcome.Kind.INCOMPLETE);
+    }
+
+    @Test
     void catchesUnscoredCandidateWhoseRowHasEveryFeature() throws IOException {
         time = CANARY_TIME + 1;
         PartitionResult allUnscored = createResponse(UPDATED, "2").getResults(0);

@@ -58,6 +58,12 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private static final long SHRINK_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
+    /** Memory is committed in advance for the keys of a canary's table and its added values. */
+    private static final int RESERVED_BYTES_PER_ORDINAL = 128;
+
+    /** A smaller table takes under half a second of page faults. */
+    private static final long MIN_RESERVED_BYTES = 64 << 20;
+
     private static final Logger logger = LoggerFactory.getLogger(ResidentTables.class);
 
     /** The tables of one signature. */
@@ -125,6 +131,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         streamedBytes = registry.counter("trimfan.leaf.streamed.bytes");
         receivedBytes = registry.counter("trimfan.leaf.received.bytes");
         registry.gauge("trimfan.leaf.table.bytes", memory, used -> (double) used.getUsedBytes());
+        registry.gauge("trimfan.leaf.table.reserved.bytes", memory, used -> (double) used.getReservedBytes());
         registry.gauge("trimfan.leaf.stream.paused", this, self -> self.state.paused() ? 1 : 0);
     }
 
@@ -225,7 +232,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         version.minSettleNanos = nowNanos;
         if (!plan.missingFeatures().getFeatures().isEmpty()) {
             version.minSettleNanos += minLoadNanos;
-            tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this, nowNanos));
+            tables.add(new StreamedTable(plan.missingFeatures(), memory, stream, this, scheduler::getNanoTime));
             version.tables.addFirst(tables.getLast());
         }
         version.connectedNanos = nowNanos;
@@ -236,13 +243,28 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private void runTick() {
         scheduler.schedule(TICK_NANOS, this::runTick);
+        memory.setBusy(budget.hasNewFrames());
         long allowanceBytes = budget.updateBalance(scheduler.getNanoTime());
+        memory.setReserveSize(computeReserveSize());
         paused = tables.stream().anyMatch(StreamedTable::isPaused);
         for (StreamedTable table : tables) {
             table.setByteAllowance(
                     allowanceBytes == RowStream.UNLIMITED_BYTES ? allowanceBytes : allowanceBytes / tables.size());
         }
         updateTables();
+    }
+
+    /** The reserve does not grow during a load, whose own pages come first. */
+    private long computeReserveSize() {
+        long size = RESERVED_BYTES_PER_ORDINAL
+                * tables.stream()
+                        .mapToLong(StreamedTable::getOrdinalCount)
+                        .max()
+                        .orElse(0);
+        if (size < MIN_RESERVED_BYTES) {
+            return 0;
+        }
+        return tables.stream().anyMatch(StreamedTable::isLoading) ? memory.getReservedBytes() : size;
     }
 
     private void updateTables() {

@@ -45,6 +45,11 @@ public final class StreamBudget {
         requiredBytes.add(requiredByteCount);
     }
 
+    /** Whether a frame has been recorded since the last {@link #updateBalance}. */
+    boolean hasNewFrames() {
+        return frameBytes.sum() > 0;
+    }
+
     void recordStream(int byteCount) {
         streamBytes += byteCount;
     }

@@ -1,5 +1,7 @@
 package io.trimfan.leaf.table;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.resident.ConvertedRows;
@@ -11,6 +13,8 @@ import io.trimfan.stream.RelayListener;
 import io.trimfan.stream.RowStream;
 import io.trimfan.transport.TablePosition;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One table and the subscription that fills it. Only the stream's thread accesses it. */
@@ -27,11 +31,19 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
         void onChange();
     }
 
+    /** After a restart of all publishers, every table loads at once, while plain frames need more CPU time than resident ones. */
+    private static final long PACED_RELOAD_NANOS = SECONDS.toNanos(18);
+
     private final RowTable table;
     private final TableMemory memory;
     private final Listener listener;
     private final RowStream.RowSubscription subscription;
+    private final LongSupplier clock;
     private final long startNanos;
+
+    /** Null between loads. */
+    private @Nullable Long loadStartNanos;
+
     private Signature streamedFeatures;
     private int streamedOrdinalCount;
     private boolean loaded;
@@ -39,8 +51,10 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     private long batchEndNanos;
     private @Nullable TrimfanException failure;
 
-    StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener, long startNanos) {
-        this.startNanos = startNanos;
+    StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener, LongSupplier clock) {
+        this.clock = clock;
+        startNanos = clock.getAsLong();
+        loadStartNanos = startNanos;
         this.memory = memory;
         this.listener = listener;
         table = new RowTable(features, memory);
@@ -155,13 +169,26 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     }
 
     @Override
+    public long computeLoadDelayNanos(double loadedFraction) {
+        long nowNanos = clock.getAsLong();
+        if (loadStartNanos == null) {
+            loadStartNanos = nowNanos;
+        }
+        return memory.computeLoadDelayNanos(
+                table.getByteSize(),
+                loadedFraction,
+                nowNanos - loadStartNanos,
+                loaded ? PACED_RELOAD_NANOS : TableMemory.PACED_LOAD_NANOS);
+    }
+
+    @Override
     public boolean isIntact() {
         return failure == null;
     }
 
     @Override
-    public int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
-        return table.exportRows(fromOrdinal, toOrdinal, sink);
+    public int exportRows(int fromOrdinal, int toOrdinal, IntUnaryOperator selector, Consumer<ConvertedRows> sink) {
+        return table.exportRows(fromOrdinal, toOrdinal, selector, sink);
     }
 
     @Override
@@ -175,6 +202,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
             boolean isLoad = loading;
             loaded = true;
             loading = false;
+            loadStartNanos = null;
             listener.onBatchEnd(this, isLoad);
         }
     }

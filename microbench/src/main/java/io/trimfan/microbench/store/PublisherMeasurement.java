@@ -3,6 +3,7 @@ package io.trimfan.microbench.store;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.net.HostAndPort;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.column.RandomValues;
@@ -24,9 +25,11 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.stream.RowListener;
 import io.trimfan.stream.StreamClient;
+import io.trimfan.stream.relay.RelayServer;
 import io.trimfan.transport.StreamPosition;
 import io.trimfan.transport.netty.EventLoopScheduler;
 import io.trimfan.transport.netty.EventLoops;
+import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +68,7 @@ public final class PublisherMeasurement implements Callable<Integer> {
     @Parameters(
             index = "1..*",
             paramLabel = "PHASE",
-            description = "fill, index, tables:COUNT:FEATURE_COUNT or updates:RATE:SECONDS.")
+            description = "fill, index, tables:COUNT:FEATURE_COUNT, leaves:COUNT:MODEL_COUNT or updates:RATE:SECONDS.")
     List<String> phases = List.of();
 
     @Option(names = "--registry")
@@ -77,12 +80,23 @@ public final class PublisherMeasurement implements Callable<Integer> {
     @Option(names = "--publisher-pids", split = ",")
     List<Long> publisherPids = List.of();
 
+    @Option(
+            names = "--relays",
+            negatable = true,
+            defaultValue = "true",
+            fallbackValue = "true",
+            description = "For 'leaves'.")
+    boolean usesRelays = true;
+
     private final SplittableRandom random = new SplittableRandom(1);
     private final GroupLayout layout = createLayout();
     private final List<PackedGroup> groups = createGroups(layout);
-    private final EventLoops eventLoops = new EventLoops("subscriber", 2);
+    private final List<EventLoops> eventLoops =
+            Stream.generate(() -> new EventLoops("subscriber", 1)).limit(4).toList();
     private final LongAdder rowCount = new LongAdder();
     private final LongAdder byteCount = new LongAdder();
+    private final LongAdder batchCount = new LongAdder();
+    private final LongAdder lateBatchCount = new LongAdder();
     private final LongAdder withdrawnCount = new LongAdder();
     private final LongAccumulator maxProofAgeNanos = new LongAccumulator(Math::max, 0);
     private final LongAccumulator maxDelayNanos = new LongAccumulator(Math::max, 0);
@@ -96,8 +110,7 @@ public final class PublisherMeasurement implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        try (FeatureStore store = FeatureStore.open(uri);
-                eventLoops) {
+        try (FeatureStore store = FeatureStore.open(uri)) {
             for (String phase : phases) {
                 String[] fields = phase.split(":", -1);
                 long startNanos = System.nanoTime();
@@ -106,11 +119,14 @@ public final class PublisherMeasurement implements Callable<Integer> {
                     case "fill" -> fillStore(store);
                     case "index" -> loadIndex();
                     case "tables" -> loadTables(Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+                    case "leaves" -> loadLeaves(Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
                     case "updates" -> writeUpdates(store, Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
                     default -> throw new IllegalArgumentException("phase '%s' is unknown".formatted(phase));
                 }
                 printPhase(phase, (System.nanoTime() - startNanos) / 1e9, startCpu);
             }
+        } finally {
+            eventLoops.forEach(EventLoops::close);
         }
         return 0;
     }
@@ -118,7 +134,7 @@ public final class PublisherMeasurement implements Callable<Integer> {
     private void printPhase(String phase, double seconds, List<Duration> startCpu) {
         List<Duration> endCpu = readCpuTimes();
         System.out.printf(
-                "%s: %.1f s, publisher CPU %s s, %d rows, %.1f MB; worst proof age %d ms, write delay %d ms, batch gap %d ms; %d withdrawn%n",
+                "%s: %.1f s, publisher CPU %s s, %d rows, %.1f MB; worst proof age %d ms, write delay %d ms, batch gap %d ms (%d of %d over 1 s); %d withdrawn%n",
                 phase,
                 seconds,
                 IntStream.range(0, endCpu.size())
@@ -130,6 +146,8 @@ public final class PublisherMeasurement implements Callable<Integer> {
                 maxProofAgeNanos.getThenReset() / 1_000_000,
                 maxDelayNanos.getThenReset() / 1_000_000,
                 maxBatchGapNanos.getThenReset() / 1_000_000,
+                lateBatchCount.sumThenReset(),
+                batchCount.sumThenReset(),
                 Math.max(0, withdrawnCount.sumThenReset()));
     }
 
@@ -189,6 +207,37 @@ public final class PublisherMeasurement implements Callable<Integer> {
         loaded.await();
     }
 
+    /** Unlike the other subscribers, these have real tables. The models read 8 to 35% of the features, as the main job's do. */
+    private void loadLeaves(int leafCount, int modelCount) throws InterruptedException {
+        ClusterState cluster = readCluster();
+        List<Signature> signatures = IntStream.range(0, modelCount)
+                .mapToObj(model -> drawFeatures(
+                        (int) (layout.getFeatures().size() * (0.08 + 0.27 * model / Math.max(1, modelCount - 1)))))
+                .toList();
+        CountDownLatch loaded = new CountDownLatch(leafCount);
+        for (int leaf = 0; leaf < leafCount; leaf++) {
+            Signature features = signatures.get(leaf % modelCount);
+            EventLoops loop = eventLoops.get(clientCount % eventLoops.size());
+            RelayServer relay = new RelayServer(Credentials.NONE, _ -> {});
+            int port = LinkServer.listen(loop, HostAndPort.fromParts("127.0.0.1", 0), null, relay::createListener);
+            startClient(cluster, client -> {
+                if (usesRelays) {
+                    client.enableRelay(relay, "127.0.0.1:" + port);
+                }
+                var _ = client.subscribeRows(features, new StoredTable(features, new CountingTable(loaded)));
+            });
+        }
+        loaded.await();
+    }
+
+    private Signature drawFeatures(int featureCount) {
+        return Signature.of(random.ints(0, layout.getFeatures().size())
+                .distinct()
+                .limit(featureCount)
+                .mapToObj(layout.getFeatures()::get)
+                .toList());
+    }
+
     private ClusterState readCluster() {
         CompletableFuture<ClusterState> state = new CompletableFuture<>();
         try (RegistryClient registry = RegistryClient.connect(registryAddress, Credentials.NONE)) {
@@ -198,7 +247,8 @@ public final class PublisherMeasurement implements Callable<Integer> {
     }
 
     private void startClient(ClusterState cluster, Consumer<StreamClient> subscriber) {
-        EventLoopScheduler scheduler = eventLoops.getSchedulers().get(clientCount % 2);
+        EventLoopScheduler scheduler =
+                eventLoops.get(clientCount % eventLoops.size()).getSchedulers().getFirst();
         StreamClient client = new StreamClient(
                 scheduler,
                 new NettyConnector(scheduler, null, CongestionControl.SYSTEM),
@@ -295,6 +345,8 @@ public final class PublisherMeasurement implements Callable<Integer> {
             long nowNanos = System.nanoTime();
             if (isLoaded) {
                 maxBatchGapNanos.accumulate(nowNanos - lastBatchNanos);
+                batchCount.increment();
+                lateBatchCount.add(nowNanos - lastBatchNanos > SECONDS.toNanos(1) ? 1 : 0);
             } else {
                 loaded.countDown();
             }

@@ -2,6 +2,7 @@ package io.trimfan.publisher.serving;
 
 import io.micrometer.core.instrument.Counter;
 import io.trimfan.publisher.table.RowTable;
+import io.trimfan.stream.relay.BatchSource;
 import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.subscriber.Subscriber;
@@ -29,13 +30,16 @@ final class PassSender implements FrameSink, SubscriptionSender {
     /** A block takes a millisecond or two, which is how long the table's writer and the thread's other subscribers wait. */
     private static final int MAX_BLOCK_BYTES = 128 << 10;
 
+    private static final int MIN_RELAYED_ALLOWANCE_BYTES = 8 * BatchSource.MIN_ALLOWANCE_BYTES;
+
     private static final long[] NO_PROOFS = {};
 
     private final Link link;
     private final RowTable table;
     private final SubscriptionRequest request;
     private final SharedBlocks sharedBlocks;
-    private final int maxBlockOrdinalCount;
+    private final RelayAssigner.@Nullable Member relayMember;
+    private final SenderSettings settings;
     private final Counter sentBytes;
     private final Runnable closeListener;
     private final BlockEncoder encoder;
@@ -51,6 +55,10 @@ final class PassSender implements FrameSink, SubscriptionSender {
     private boolean hasEndedBatch;
     private long byteLimit;
     private long blockBytes;
+
+    /** The bytes of the current pass's rows. A relay sends no copies, so those do not count. */
+    private long passRowBytes;
+
     private boolean isScheduled;
     private boolean closed;
     private long unacknowledgedBytes;
@@ -60,11 +68,13 @@ final class PassSender implements FrameSink, SubscriptionSender {
             RowTable table,
             SubscriptionRequest request,
             SharedBlocks sharedBlocks,
-            int maxBlockOrdinalCount,
+            RelayAssigner.@Nullable Member relayMember,
+            SenderSettings settings,
             Counter sentBytes,
             Runnable closeListener) {
         this.closeListener = closeListener;
-        this.maxBlockOrdinalCount = maxBlockOrdinalCount;
+        this.relayMember = relayMember;
+        this.settings = settings;
         this.link = link;
         this.table = table;
         this.request = request;
@@ -87,6 +97,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
         int length = content.sendFrame(link, kind);
         unacknowledgedBytes += length;
         blockBytes += kind == FrameKind.PROGRESS ? 0 : length;
+        passRowBytes += kind == FrameKind.ROWS ? length : 0;
         sentBytes.increment(length);
     }
 
@@ -105,6 +116,9 @@ final class PassSender implements FrameSink, SubscriptionSender {
     @Override
     public void close() {
         closed = true;
+        if (relayMember != null) {
+            relayMember.leave();
+        }
         closeListener.run();
     }
 
@@ -159,7 +173,9 @@ final class PassSender implements FrameSink, SubscriptionSender {
                 }
                 isRepairing = !forkedOrdinals.isEmpty();
             }
-            sendBlock();
+            if (!tryRedirect()) {
+                sendBlock();
+            }
             return true;
         } catch (RuntimeException e) {
             closed = true;
@@ -168,6 +184,26 @@ final class PassSender implements FrameSink, SubscriptionSender {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Hands a heavy stream over to a relay, unless the subscriber needs a repair, or is about to spend its allowance. */
+    private boolean tryRedirect() {
+        if (relayMember == null
+                || position.baseBatch() == 0
+                || isRepairing
+                || byteLimit - blockBytes < MIN_RELAYED_ALLOWANCE_BYTES) {
+            return false;
+        }
+        long batchCount = (long) position.passBatch() - position.baseBatch();
+        // The backlog of a table that has left a relay would otherwise come from here, when the link may be the cause.
+        boolean isHeavy =
+                passRowBytes > settings.minRelayedBatchBytes() * (relayMember.hasLeftRelay() ? 1 : batchCount);
+        String address = isHeavy ? relayMember.assignRelay(link.getScheduler().getNanoTime()) : null;
+        if (address != null) {
+            sendFrame(FrameKind.REDIRECTION, frame.writeJson(address));
+            closed = true;
+        }
+        return address != null;
     }
 
     private void sendBlock() {
@@ -204,7 +240,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
         encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
         int ordinal = findNextOrdinal(position.nextOrdinal());
         for (int count = 0;
-                ordinal != BatchIndex.NONE && count < maxBlockOrdinalCount && encoder.getSize() < maxBytes;
+                ordinal != BatchIndex.NONE && count < settings.maxBlockOrdinalCount() && encoder.getSize() < maxBytes;
                 count++) {
             encoder.addOrdinal(ordinal, forkedOrdinals.get(ordinal));
             if (isRepairing) {
@@ -221,6 +257,10 @@ final class PassSender implements FrameSink, SubscriptionSender {
         long[] proofs = passProofs;
         passProofs = null;
         position = Position.ofBatch(position.passBatch());
+        passRowBytes = 0;
+        if (relayMember != null) {
+            relayMember.setBatch(position.baseBatch());
+        }
         hasEndedBatch = proofs != null;
         boolean caughtUp = table.getBatch() - position.passBatch() <= Position.MAX_LIVE_BATCH_COUNT;
         return new Progress(position, hasEndedBatch, hasEndedBatch && caughtUp, proofs == null ? NO_PROOFS : proofs);

@@ -10,21 +10,24 @@ import io.trimfan.stream.serving.SessionServer;
 import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.ReportListener;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.Link;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a table to subscribers, each on the thread of its link. Thread-safe. */
 public final class StreamServer extends SessionServer {
     private final RowTable table;
-    private final int maxBlockOrdinalCount;
+    private final SenderSettings settings;
     private final MeterRegistry meterRegistry;
     private final AtomicInteger subscriptionCount = new AtomicInteger();
     private final ReportListener reportListener;
     private final LoadTracker tracker = new LoadTracker();
+    private final RelayAssigner relays = new RelayAssigner();
 
     /** An entry ends with the last of its subscriptions. */
     private final Map<Signature, SharedBlocks> blocksByFeatures =
@@ -33,12 +36,12 @@ public final class StreamServer extends SessionServer {
     public StreamServer(
             RowTable table,
             Credentials credentials,
+            SenderSettings settings,
             PublisherStatus status,
-            int maxBlockOrdinalCount,
             ReportListener reportListener,
             MeterRegistry meterRegistry) {
         super(credentials, status);
-        this.maxBlockOrdinalCount = maxBlockOrdinalCount;
+        this.settings = settings;
         this.table = table;
         this.reportListener = reportListener;
         this.meterRegistry = meterRegistry;
@@ -51,7 +54,7 @@ public final class StreamServer extends SessionServer {
     }
 
     @Override
-    protected SubscriptionSender createSender(Link link, SubscriptionRequest request) {
+    protected SubscriptionSender createSender(Link link, SubscriptionRequest request, @Nullable RelayOffer offer) {
         subscriptionCount.incrementAndGet();
         Counter sentBytes = meterRegistry.counter(
                 "trimfan.publisher.sent.bytes",
@@ -62,7 +65,10 @@ public final class StreamServer extends SessionServer {
                 table,
                 request,
                 blocksByFeatures.computeIfAbsent(request.features(), _ -> new SharedBlocks()),
-                maxBlockOrdinalCount,
+                offer == null || request.content() != SubscriptionRequest.Content.ROWS
+                        ? null
+                        : addRelayMember(link, request, offer),
+                settings,
                 sentBytes,
                 subscriptionCount::decrementAndGet);
     }
@@ -70,5 +76,16 @@ public final class StreamServer extends SessionServer {
     @Override
     protected String selectSource(LoadReport report, long nowNanos) {
         return tracker.selectSource(report, nowNanos);
+    }
+
+    private RelayAssigner.Member addRelayMember(Link link, SubscriptionRequest request, RelayOffer offer) {
+        // Without the table's lock the batch may be slightly out of date, which only affects whether a relay counts as
+        // late.
+        return relays.addMember(
+                request.features().getId(),
+                offer,
+                request.position().baseBatch(),
+                table.getBatch(),
+                link.getScheduler().getNanoTime());
     }
 }

@@ -9,6 +9,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Zeroed native memory at a cache line. A large region is on transparent huge pages, which spare each row a TLB miss. Other
@@ -26,6 +28,9 @@ public final class MemoryRegion {
             COMMIT_THREAD_COUNT,
             Thread.ofPlatform().name("page-committer-", 0).daemon().factory());
 
+    /** Keeps a paced commit ahead of the rows. */
+    private static final double COMMIT_LEAD_FACTOR = 0.9;
+
     private final MemorySegment segment;
 
     /** The start of the mapping, which has one more huge page for alignment; or 0 if there is none. */
@@ -34,12 +39,15 @@ public final class MemoryRegion {
     private final AtomicLong nextUncommittedOffset = new AtomicLong();
 
     public MemoryRegion(long size) {
-        this(size, false);
+        this(size, null);
     }
 
-    /** A page fault in a virtual machine's host blocks the core at any priority, so only {@code isProcessIdle} allows several threads. */
+    /**
+     * A table's region takes the reserved pages of {@code memory} first. A page fault in a virtual machine's host blocks the core at any
+     * priority, so only an idle leaf commits the others with several threads, and a busy one at the pace of the load.
+     */
     @SuppressWarnings("restricted") // Every trimfan JVM runs with --enable-native-access.
-    MemoryRegion(long size, boolean isProcessIdle) {
+    MemoryRegion(long size, @Nullable TableMemory memory) {
         if (size < HUGE_PAGE_SIZE) {
             segment = NativeMemory.allocateAligned(size);
             return;
@@ -49,8 +57,14 @@ public final class MemoryRegion {
         segment = ALL.asSlice(Math.ceilDiv(mapping.get(), HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE, size)
                 .reinterpret(Arena.ofAuto(), _ -> unmapOnce(mapping, size));
         NativeAllocator.advisePages(segment.address(), size, NativeAllocator.MADV_HUGEPAGE);
-        for (int thread = 0; thread < (isProcessIdle ? COMMIT_THREAD_COUNT : 1); thread++) {
-            COMMIT_THREADS.execute(this::commitPages);
+        if (memory != null) {
+            nextUncommittedOffset.set(memory.moveReservedPages(segment.address(), size));
+        }
+        long startNanos = System.nanoTime();
+        for (int thread = 0;
+                thread < (memory != null && !memory.hasScoredFrames() ? COMMIT_THREAD_COUNT : 1);
+                thread++) {
+            COMMIT_THREADS.execute(() -> commitPages(memory, startNanos));
         }
     }
 
@@ -89,10 +103,17 @@ public final class MemoryRegion {
     }
 
     /** The advice changes no content, so it is harmless just after {@link #freeMemory}. */
-    private void commitPages() {
+    private void commitPages(@Nullable TableMemory memory, long startNanos) {
         BackgroundPriority.applyToCurrentThread();
         // One call per page, because a call blocks every mmap of the process.
         for (long offset; (offset = nextUncommittedOffset.getAndAdd(HUGE_PAGE_SIZE)) < getSize(); ) {
+            if (memory != null) {
+                LockSupport.parkNanos(memory.computeLoadDelayNanos(
+                        getSize(),
+                        COMMIT_LEAD_FACTOR * offset / getSize(),
+                        System.nanoTime() - startNanos,
+                        TableMemory.PACED_LOAD_NANOS));
+            }
             NativeAllocator.advisePages(
                     getAddress() + offset,
                     Math.min(HUGE_PAGE_SIZE, getSize() - offset),

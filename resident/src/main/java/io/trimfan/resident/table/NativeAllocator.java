@@ -1,6 +1,7 @@
 package io.trimfan.resident.table;
 
 import static io.trimfan.core.NativeFunctions.linkFunction;
+import static io.trimfan.resident.table.MemoryRegion.HUGE_PAGE_SIZE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -19,6 +20,7 @@ final class NativeAllocator {
 
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final int MREMAP_MAYMOVE_FIXED = 0x3;
     private static final long MAP_FAILED = -1;
 
     private static final MethodHandle MALLOC = linkFunction("malloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG));
@@ -26,6 +28,8 @@ final class NativeAllocator {
     private static final MethodHandle MMAP = linkFunction(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MUNMAP = linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle MREMAP = linkFunction(
+            "mremap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MADVISE =
             linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
@@ -51,6 +55,24 @@ final class NativeAllocator {
         long address =
                 callFunction(() -> (long) MMAP.invokeExact(0L, size, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L));
         return checkAllocation(address, MAP_FAILED, size);
+    }
+
+    /** Like {@link #mapPages}, but the mapping starts at a huge page, and uses those. */
+    static long mapHugePages(long size) {
+        long mapping = mapPages(size + HUGE_PAGE_SIZE);
+        long address = Math.ceilDiv(mapping, HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE;
+        if (address > mapping) {
+            unmapPages(mapping, address - mapping);
+        }
+        unmapPages(address + size, mapping + HUGE_PAGE_SIZE - address);
+        advisePages(address, size, MADV_HUGEPAGE);
+        return address;
+    }
+
+    /** Replaces the mapped pages at {@code target} by those at {@code source}, without a copy. */
+    static void movePages(long source, long size, long target) {
+        long address = callFunction(() -> (long) MREMAP.invokeExact(source, size, size, MREMAP_MAYMOVE_FIXED, target));
+        var _ = checkAllocation(address, MAP_FAILED, size);
     }
 
     static void unmapPages(long address, long size) {

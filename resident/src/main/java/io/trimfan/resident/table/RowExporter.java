@@ -9,6 +9,7 @@ import io.trimfan.resident.ConvertedRows;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /** Reads a table's rows for another table. Not thread-safe. */
 final class RowExporter {
@@ -38,14 +39,16 @@ final class RowExporter {
     }
 
     /** See {@link RowTable#exportRows}. */
-    int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
+    int exportRows(int fromOrdinal, int toOrdinal, IntUnaryOperator selector, Consumer<ConvertedRows> sink) {
         int slotCount = slots.getDirectory().getOrdinalCount();
         if (fromOrdinal >= slotCount) {
             return toOrdinal;
         }
-        int endOrdinal = Ints.min(toOrdinal, slotCount, fromOrdinal + MAX_BLOCK_ORDINAL_COUNT);
-        int ordinal = fromOrdinal;
-        for (int size = 0; ordinal < endOrdinal && size < MAX_BLOCK_BYTES; ordinal++) {
+        int endOrdinal = Math.min(toOrdinal, slotCount);
+        int ordinal = selector.applyAsInt(fromOrdinal);
+        for (int size = 0, count = 0;
+                ordinal < endOrdinal && size < MAX_BLOCK_BYTES && count < MAX_BLOCK_ORDINAL_COUNT;
+                ordinal = selector.applyAsInt(ordinal + 1), count++) {
             int tag = ALL.get(INT, slots.getHeader(ordinal) + RowLayout.TAG_OFFSET);
             if (tag != RowLayout.EMPTY_TAG) {
                 Block block = blockByTag.get(tag);
@@ -68,7 +71,7 @@ final class RowExporter {
                 sink.accept(rows);
             }
         }
-        return ordinal;
+        return Math.min(ordinal, toOrdinal);
     }
 
     void dropBuffers() {

@@ -20,6 +20,7 @@ import io.trimfan.resident.RowCopies;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The rows of one set of candidate features, by ordinal. Any number of {@link ResidentDecoder}s read it without a lock. A
@@ -144,11 +145,13 @@ public final class RowTable implements AutoCloseable {
     /**
      * Passes about 128 KiB of the rows from {@code fromOrdinal} to {@code sink}, grouped by their features.
      *
+     * @param selector returns the first ordinal to export from its argument on, which may be {@code toOrdinal} or more
      * @return the ordinal to continue at, which is above {@code fromOrdinal} and at most the larger {@code toOrdinal}
      */
-    public synchronized int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
+    public synchronized int exportRows(
+            int fromOrdinal, int toOrdinal, IntUnaryOperator selector, Consumer<ConvertedRows> sink) {
         checkOpen();
-        return exporter.exportRows(fromOrdinal, toOrdinal, sink);
+        return exporter.exportRows(fromOrdinal, toOrdinal, selector, sink);
     }
 
     private void writeBuffer(Format format, int rowCount, int[] ordinals, long[] ids, long[] revisions) {

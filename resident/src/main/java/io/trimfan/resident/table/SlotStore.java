@@ -57,7 +57,7 @@ final class SlotStore {
         long size = (long) (newCount - oldCount) * stride + RowPrefetcher.MAX_SIZE;
         acquireBytes(size);
         try {
-            extents.add(new Extent(new MemoryRegion(size, !memory.hasScoredFrames()), oldCount, stride));
+            extents.add(new Extent(new MemoryRegion(size, memory), oldCount, stride));
         } catch (TrimfanException e) {
             releaseBytes(size);
             throw e;

@@ -1,5 +1,7 @@
 package io.trimfan.resident.table;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.collect.MapMaker;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
@@ -13,9 +15,17 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The off-heap budget of all of a leaf's tables, and the registry of the threads that read them. Thread-safe. */
 public final class TableMemory {
+    /** The time of a new table's load on a busy leaf, for which a rollout waits. */
+    public static final long PACED_LOAD_NANOS = SECONDS.toNanos(8);
+
     private static final long POLL_INTERVAL_NANOS = 20_000;
 
+    /** A paced load of a small table has this rate. */
+    private static final double MIN_LOAD_BYTES_PER_NANO = 0.05;
+
     private final long limitBytes;
+    private final PageReserve reserve = new PageReserve(this::isBusy);
+    private volatile boolean isBusy;
     private final AtomicLong usedBytes = new AtomicLong();
 
     /** One per decoder, which increments it before and after each frame. So it is odd during a frame. */
@@ -46,6 +56,38 @@ public final class TableMemory {
     /** Whether a decoder has begun a frame. */
     public boolean hasScoredFrames() {
         return frameCounters.stream().anyMatch(counter -> counter.get() > 0);
+    }
+
+    /** While the leaf has frames to score, plain ones too, loads and the reserve are paced. */
+    public void setBusy(boolean isLeafBusy) {
+        isBusy = isLeafBusy;
+    }
+
+    /**
+     * Returns how long a table of {@code size} bytes should wait, if {@code loadedFraction} of it has taken {@code elapsedNanos}. The whole
+     * load is spread over up to {@code maxLoadNanos}, so that it takes an even share of the CPU and of the link.
+     */
+    public long computeLoadDelayNanos(long size, double loadedFraction, long elapsedNanos, long maxLoadNanos) {
+        double loadNanos = Math.min((double) maxLoadNanos, size / MIN_LOAD_BYTES_PER_NANO);
+        return isBusy ? Math.max(0, (long) (loadedFraction * loadNanos) - elapsedNanos) : 0;
+    }
+
+    /** Keeps up to {@code size} of the unused bytes committed, for the next table. */
+    public void setReserveSize(long size) {
+        reserve.setTargetSize(Math.min(size, limitBytes - usedBytes.get()));
+    }
+
+    public long getReservedBytes() {
+        return reserve.getByteSize();
+    }
+
+    /** See {@link PageReserve#movePages}. */
+    long moveReservedPages(long address, long size) {
+        return reserve.movePages(address, size);
+    }
+
+    private boolean isBusy() {
+        return isBusy;
     }
 
     AtomicLong createFrameCounter() {

@@ -19,6 +19,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -88,7 +89,11 @@ class ResidentDecoderPropertyTest implements FeatureProviders {
             int ordinalCount = 3 * rowCount;
             copy.reserveOrdinals(ordinalCount);
             for (int ordinal = 0; ordinal < ordinalCount; ) {
-                ordinal = source.exportRows(ordinal, 1 + random.nextInt(ordinal, ordinalCount), copy::importRows);
+                ordinal = source.exportRows(
+                        ordinal,
+                        1 + random.nextInt(ordinal, ordinalCount),
+                        IntUnaryOperator.identity(),
+                        copy::importRows);
             }
             source.close();
             copies.add(copy);

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -326,7 +327,8 @@ class RowTableTest {
         SampleRow row = new SampleRow(0, 1, 2, new RandomValues(1, 0).generateValues(FEATURES.getFeatures()));
         writeRows(table, row);
         List<byte[]> exports = new ArrayList<>();
-        var _ = table.exportRows(0, 1, rows -> exports.add(Arrays.copyOf(rows.bytes(), rows.size())));
+        var _ = table.exportRows(
+                0, 1, IntUnaryOperator.identity(), rows -> exports.add(Arrays.copyOf(rows.bytes(), rows.size())));
         byte[] valid = exports.getFirst();
         int tail = table.getLayout().getTailOffset();
         int entrySize = Short.BYTES + Float.BYTES;

@@ -7,6 +7,7 @@ import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.ProtocolException;
@@ -18,7 +19,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the first pass of a leaf's tables to other leaves, while the tables are still loading. It has the status of the leaf's
+ * Serves a leaf's tables to other leaves: their first pass, also while they are still loading, or their batches. It has the status of the leaf's
  * publisher. Only the stream's thread uses it, and its links must be on that thread.
  */
 public final class RelayServer extends SessionServer {
@@ -56,12 +57,9 @@ public final class RelayServer extends SessionServer {
     }
 
     @Override
-    protected SubscriptionSender createSender(Link link, SubscriptionRequest request) {
-        if (request.content() != SubscriptionRequest.Content.ROWS
-                || request.position().baseBatch() != 0) {
-            throw new ProtocolException(
-                    "a relay serves only the first pass of a table, not content=%s at %s",
-                    request.content(), request.position());
+    protected SubscriptionSender createSender(Link link, SubscriptionRequest request, @Nullable RelayOffer offer) {
+        if (request.content() != SubscriptionRequest.Content.ROWS) {
+            throw new ProtocolException("a relay serves only tables, not content=%s", request.content());
         }
         RelaySender sender = new RelaySender(this, link, request, byteListener);
         senders.add(sender);

@@ -4,6 +4,7 @@ import io.trimfan.node.Credentials;
 import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.ReportListener;
 import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.SubscriptionRequest;
@@ -27,7 +28,8 @@ public abstract class SessionServer {
         this.status = status;
     }
 
-    protected abstract SubscriptionSender createSender(Link link, SubscriptionRequest request);
+    protected abstract SubscriptionSender createSender(
+            Link link, SubscriptionRequest request, @Nullable RelayOffer offer);
 
     /** Returns the address from which the sender of {@code report} should load its table. */
     protected abstract String selectSource(LoadReport report, long nowNanos);

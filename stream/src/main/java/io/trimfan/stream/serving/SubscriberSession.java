@@ -7,6 +7,7 @@ import io.trimfan.stream.wire.Handshake;
 import io.trimfan.stream.wire.LeafCapacity;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.RequestSample;
 import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.SubscriptionRequest;
@@ -38,6 +39,7 @@ final class SubscriberSession implements LinkListener {
     private @Nullable PublisherStatus sentStatus;
     private ResidentSetStatus sentResidentSet = ResidentSetStatus.UNLIMITED;
     private @Nullable SubscriptionSender sender;
+    private @Nullable RelayOffer relayOffer;
     private boolean hasReceivedFrame;
     private boolean closed;
 
@@ -82,8 +84,10 @@ final class SubscriberSession implements LinkListener {
             server.getReportListener().onCapacity(nodeId, reader.readJson(LeafCapacity.class));
         } else if (kind == FrameKind.REQUEST_SAMPLE) {
             server.getReportListener().onSample(nodeId, RequestSample.readFrom(reader));
+        } else if (kind == FrameKind.RELAY_OFFER && sender == null) {
+            relayOffer = reader.readJson(RelayOffer.class);
         } else if (kind == FrameKind.SUBSCRIBE && sender == null) {
-            sender = server.createSender(getLink(), SubscriptionRequest.readFrom(reader));
+            sender = server.createSender(getLink(), SubscriptionRequest.readFrom(reader), relayOffer);
             sender.handleBatch();
         } else if (kind == FrameKind.ACKNOWLEDGEMENT && sender != null) {
             sender.acknowledgeBytes(reader.readVarint());

@@ -87,6 +87,15 @@ final class PublisherConnection implements LinkListener {
         }
     }
 
+    /** Takes ownership of {@code frame}. */
+    void sendFrameAfter(long delayNanos, FrameKind kind, WireWriter frame) {
+        if (link != null && delayNanos > 0) {
+            link.getScheduler().schedule(delayNanos, () -> sendFrame(kind, frame));
+        } else {
+            sendFrame(kind, frame);
+        }
+    }
+
     void close() {
         closed = true;
         if (link != null) {

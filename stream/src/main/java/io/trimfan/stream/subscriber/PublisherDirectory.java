@@ -43,6 +43,9 @@ public final class PublisherDirectory {
 
     private static final int MAX_COMMON_LAG_TICK_COUNT = 20;
 
+    /** After a takeover, only the active publisher has the new epoch at first. Subscribers wait this long for the standbys. */
+    private static final int MAX_STANDBY_WAIT_TICK_COUNT = 12;
+
     private final Connector connector;
     private final Handshake handshake;
     private final String nodeId;
@@ -50,9 +53,10 @@ public final class PublisherDirectory {
     private final Runnable changeListener;
     private final Map<String, Entry> entryByAddress = new LinkedHashMap<>();
     private String clusterId = "";
+    private int standbyWaitTickCount;
     private List<String> listedAddresses = List.of();
 
-    /** {@code changeListener} runs after a publisher's status has changed or was lost, and when a standby's lag has lasted. */
+    /** {@code changeListener} runs after a publisher's status has changed or was lost, and when time has changed the sources. */
     public PublisherDirectory(
             Connector connector, Credentials credentials, String nodeId, boolean isPublisher, Runnable changeListener) {
         this.connector = connector;
@@ -132,9 +136,8 @@ public final class PublisherDirectory {
 
     private List<Entry> listSources() {
         List<Entry> entries = listCurrentEntries(_ -> true);
-        List<Entry> standbys =
-                entries.stream().filter(entry -> !entry.getStatus().active()).toList();
-        if (standbys.size() < MIN_EXCLUSIVE_STANDBY_COUNT) {
+        List<Entry> standbys = listCurrentStandbys();
+        if (standbys.size() < MIN_EXCLUSIVE_STANDBY_COUNT && standbyWaitTickCount == 0) {
             return preferEntries(entries, entry -> !entry.getStatus().lagging());
         }
         // If most standbys lag, the active publisher is the likely cause, and the others are about to lag too.
@@ -147,6 +150,12 @@ public final class PublisherDirectory {
                 standbys,
                 entry -> !entry.getStatus().lagging()
                         || (isLagCommon && entry.lagTickCount < MAX_COMMON_LAG_TICK_COUNT));
+    }
+
+    private List<Entry> listCurrentStandbys() {
+        return listCurrentEntries(_ -> true).stream()
+                .filter(entry -> !entry.getStatus().active())
+                .toList();
     }
 
     /** Returns the ready publishers that pass {@code filter}, and have the highest epoch among those. */
@@ -175,7 +184,13 @@ public final class PublisherDirectory {
     public void handleTick() {
         entryByAddress.values().removeIf(Entry::isObsolete);
         entryByAddress.values().forEach(Entry::handleTick);
-        if (entryByAddress.values().stream().anyMatch(entry -> entry.lagTickCount == MAX_COMMON_LAG_TICK_COUNT)) {
+        boolean wasWaiting = standbyWaitTickCount > 0;
+        standbyWaitTickCount = listCurrentStandbys().size() >= MIN_EXCLUSIVE_STANDBY_COUNT
+                ? MAX_STANDBY_WAIT_TICK_COUNT
+                : Math.max(0, standbyWaitTickCount - 1);
+        if ((wasWaiting && standbyWaitTickCount == 0)
+                || entryByAddress.values().stream()
+                        .anyMatch(entry -> entry.lagTickCount == MAX_COMMON_LAG_TICK_COUNT)) {
             changeListener.run();
         }
     }

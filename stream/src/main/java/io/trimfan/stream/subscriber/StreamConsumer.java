@@ -3,8 +3,10 @@ package io.trimfan.stream.subscriber;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes and applies one kind of subscription. */
 public interface StreamConsumer {
@@ -19,6 +21,16 @@ public interface StreamConsumer {
 
     /** Returns how many bytes beyond the sender's window may be in flight at present. */
     default int getExtraWindowBytes() {
+        return 0;
+    }
+
+    /** Returns what to tell the publisher of the connection that has just been started, if the subscription can use relays. */
+    default @Nullable RelayOffer takeRelayOffer() {
+        return null;
+    }
+
+    /** Returns how long an acknowledgement should wait at present, which paces the sender. */
+    default long getAcknowledgementDelayNanos() {
         return 0;
     }
 

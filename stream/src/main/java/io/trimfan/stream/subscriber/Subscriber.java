@@ -3,6 +3,8 @@ package io.trimfan.stream.subscriber;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Progress;
 import io.trimfan.stream.wire.PublisherStatus;
+import io.trimfan.stream.wire.RelayOffer;
+import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.stream.wire.WireWriter;
 import io.trimfan.transport.ProtocolException;
@@ -106,8 +108,13 @@ public final class Subscriber {
                 return;
             }
             subscribed = true;
+            SubscriptionRequest request = consumer.startConnection(status.history());
+            RelayOffer offer = consumer.takeRelayOffer();
             WireWriter frame = new WireWriter();
-            consumer.startConnection(status.history()).writeTo(frame);
+            if (offer != null) {
+                connection.sendFrame(FrameKind.RELAY_OFFER, frame.writeJson(offer));
+            }
+            request.writeTo(frame);
             connection.sendFrame(FrameKind.SUBSCRIBE, frame);
         }
 
@@ -132,7 +139,10 @@ public final class Subscriber {
             unacknowledgedBytes += (long) frameLength + newExtraWindowBytes - extraWindowBytes;
             extraWindowBytes = newExtraWindowBytes;
             if (unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES) {
-                connection.sendFrame(FrameKind.ACKNOWLEDGEMENT, new WireWriter().writeVarint(unacknowledgedBytes));
+                connection.sendFrameAfter(
+                        consumer.getAcknowledgementDelayNanos(),
+                        FrameKind.ACKNOWLEDGEMENT,
+                        new WireWriter().writeVarint(unacknowledgedBytes));
                 unacknowledgedBytes = 0;
             }
         }

@@ -48,7 +48,11 @@ public enum FrameKind {
     /** A relay's rows. See {@link RowCodec}. */
     CONVERTED_ROWS(22),
     /** Entries without fields: ordinals that a pass has not brought up to date, which a subscriber treats as forked. */
-    FORKED_ORDINALS(23);
+    FORKED_ORDINALS(23),
+    /** {@link RelayOffer}. */
+    RELAY_OFFER(24),
+    /** The address of the relay at which the subscription continues, as JSON. It is the subscription's last frame. */
+    REDIRECTION(25);
 
     private static final FrameKind[] KINDS = values();
 

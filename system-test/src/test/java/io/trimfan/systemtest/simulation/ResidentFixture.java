@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -252,8 +253,8 @@ final class ResidentFixture {
         }
 
         @Override
-        public int exportRows(int fromOrdinal, int toOrdinal, Consumer<ConvertedRows> sink) {
-            return table.exportRows(fromOrdinal, toOrdinal, sink);
+        public int exportRows(int fromOrdinal, int toOrdinal, IntUnaryOperator selector, Consumer<ConvertedRows> sink) {
+            return table.exportRows(fromOrdinal, toOrdinal, selector, sink);
         }
 
         @Override
