@@ -2,9 +2,11 @@ package io.trimfan.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.trimfan.balance.HedgePolicy;
+import io.trimfan.balance.PeerMonitor;
+import io.trimfan.balance.PeerSelector;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.transport.Scheduler;
@@ -32,8 +34,13 @@ final class HedgedRead<R extends Reply> {
 
     private static final int PROGRESS_RANK_COUNT = 3;
 
-    /** A replica in the client's zone gets every read until its cost is 4 times another's, and none from 16 times on. */
-    private static final double OWN_ZONE_COST_FACTOR = 1.0 / 8;
+    /** A replica in the client's zone gets every read while its latency times its pending calls is below this. */
+    private static final long MAX_OWN_ZONE_WAIT_NANOS = MILLISECONDS.toNanos(10);
+
+    /** Higher than a partition's share, because a fetch is one message of a request's dozens, and every partition waits for it. */
+    private static final int READS_PER_HEDGE = 6;
+
+    private static final int MAX_SAVED_HEDGE_COUNT = 64;
 
     private final ConnectionPool pool;
     private final int shard;
@@ -41,6 +48,7 @@ final class HedgedRead<R extends Reply> {
     private final Scheduler scheduler;
     private final Request<R> request;
     private final long startNanos;
+    private final long seed = ThreadLocalRandom.current().nextLong();
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final List<NodeConnection> triedReplicas = new ArrayList<>(2);
     private final List<NodeConnection> pendingReplicas = new ArrayList<>(2);
@@ -56,6 +64,11 @@ final class HedgedRead<R extends Reply> {
         this.scheduler = scheduler;
         this.request = request;
         startNanos = scheduler.getNanoTime();
+    }
+
+    /** Creates the policy that all reads of one shard share. */
+    static HedgePolicy createPolicy() {
+        return new HedgePolicy(READS_PER_HEDGE, MAX_SAVED_HEDGE_COUNT);
     }
 
     CompletableFuture<R> start() {
@@ -162,42 +175,37 @@ final class HedgedRead<R extends Reply> {
         return request instanceof Request.Fetch fetch && fetch.linearizable()
                 ? LINEARIZABLE_HEDGE_DELAY_NANOS
                 : policy.getDelayNanos(
-                        alternative == null ? 0 : alternative.getDetector().estimateLatencyNanos(nowNanos),
+                        alternative == null ? 0 : alternative.getMonitor().estimateLatencyNanos(nowNanos),
                         TARGET_NANOS);
     }
 
-    /**
-     * Returns an untried replica of the best rank. A random factor spreads the load over those of similar latency. Pending calls count
-     * too, because a reply waits for the earlier ones, and a burst of them overflows the queues on one connection's path.
-     */
+    /** Returns an untried replica of the best rank. A quick one in the client's zone outranks the others. */
     private @Nullable NodeConnection selectReplica(long nowNanos) {
-        NodeConnection best = null;
-        int bestRank = Integer.MAX_VALUE;
-        double bestCost = 0;
+        PeerSelector<NodeConnection> selector = new PeerSelector<>(seed);
         boolean mayBeBlocked = mayBeBlocked();
         for (NodeConnection replica : pool.listReplicas(shard)) {
+            if (triedReplicas.contains(replica)) {
+                continue;
+            }
+            PeerMonitor monitor = replica.getMonitor();
             int rank =
                     PROGRESS_RANK_COUNT * rankReplica(replica, nowNanos) + (mayBeBlocked ? rankProgress(replica) : 0);
-            double cost = Math.max(HedgePolicy.MIN_DELAY_NANOS / 2.0, (double)
-                            replica.getDetector().estimateLatencyNanos(nowNanos))
-                    * (1 + replica.getPendingCount())
-                    * (pool.isInOwnZone(replica) ? OWN_ZONE_COST_FACTOR : 1)
-                    * ThreadLocalRandom.current().nextDouble(1, 2);
-            if (!triedReplicas.contains(replica) && (rank < bestRank || (rank == bestRank && cost < bestCost))) {
-                best = replica;
-                bestRank = rank;
-                bestCost = cost;
-            }
+            boolean isLocal = pool.isInOwnZone(replica);
+            double cost = monitor.computeCost(nowNanos) * (isLocal ? 1 : PeerSelector.REMOTE_ZONE_COST_FACTOR);
+            boolean isPreferred = isLocal
+                    && monitor.estimateLatencyNanos(nowNanos) * (1 + monitor.getPendingCount())
+                            < MAX_OWN_ZONE_WAIT_NANOS;
+            selector.addCandidate(replica, replica.getStatus().nodeId(), 2 * rank + (isPreferred ? 0 : 1), cost);
         }
-        return best;
+        return selector.getSelection();
     }
 
     /** Returns 0 for a replica that should give a fresh reply or improve on the stale one, and 2 for a silent one. */
     private int rankReplica(NodeConnection replica, long nowNanos) {
-        if (replica.getDetector().isSuspected(nowNanos)) {
+        if (replica.getMonitor().isSuspected(nowNanos)) {
             // A write that waits for an election makes a working replica silent, so a stale reply must not rule it out.
             boolean mayBeFresh = replica.getAgeNanos()
-                    < MAX_FRESH_AGE_NANOS - replica.getDetector().getSilenceNanos(nowNanos);
+                    < MAX_FRESH_AGE_NANOS - replica.getMonitor().getSilenceNanos(nowNanos);
             return staleReply != null && mayBeFresh && nowNanos - startNanos < TARGET_NANOS / 2 ? 0 : 2;
         }
         long maxAgeNanos = staleReply == null

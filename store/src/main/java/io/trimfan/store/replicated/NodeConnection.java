@@ -10,9 +10,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.trimfan.balance.PeerMonitor;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
-import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
@@ -39,7 +39,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     private final HostAndPort address;
     private final Channel channel;
     private final LongSupplier clock;
-    private final FailureDetector detector;
+    private final PeerMonitor monitor;
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
     private long nextRequestId;
     private int protocolVersion;
@@ -53,7 +53,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         this.address = address;
         this.channel = channel;
         this.clock = clock;
-        detector = new FailureDetector(clock.getAsLong());
+        monitor = new PeerMonitor(clock.getAsLong());
     }
 
     /** Completes once the node has accepted {@code hello}. From then on, heartbeats keep {@link #getStatus} current. */
@@ -83,7 +83,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         PendingCall call = new PendingCall(new CompletableFuture<>(), clock.getAsLong(), timed);
         ByteBuf frame = StoreCodec.encode(nextRequestId, request);
         pendingCalls.put(nextRequestId++, call);
-        detector.recordRequest(call.sentNanos());
+        monitor.recordRequest(call.sentNanos());
         var _ = channel.writeAndFlush(frame, channel.voidPromise());
         @SuppressWarnings("unchecked") // The protocol fixes the type of each request's reply.
         CompletableFuture<R> reply = (CompletableFuture<R>) call.reply();
@@ -102,9 +102,9 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         }
         pendingCalls.remove(envelope.requestId());
         if (call.timed() && reply instanceof Reply.Rows) {
-            detector.recordAnswer(call.sentNanos(), clock.getAsLong());
+            monitor.recordAnswer(call.sentNanos(), clock.getAsLong());
         } else {
-            detector.recordUntimedAnswer(clock.getAsLong());
+            monitor.recordUntimedAnswer(clock.getAsLong());
         }
         switch (reply) {
             case Reply.Failure failure -> {
@@ -131,7 +131,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
     }
 
     private void sendHeartbeat() {
-        long silenceNanos = detector.getSilenceNanos(clock.getAsLong());
+        long silenceNanos = monitor.getSilenceNanos(clock.getAsLong());
         if (silenceNanos >= MAX_SILENCE_NANOS || pendingCalls.size() >= MAX_PENDING_CALL_COUNT) {
             // A TLS server can take a plain frame for the start of a record, and then waits instead of closing.
             String hint = status == null ? "; " + HANDSHAKE_HINT : "";
@@ -156,10 +156,6 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         return shardTime;
     }
 
-    int getPendingCount() {
-        return pendingCalls.size();
-    }
-
     /** Returns the age of the oldest unanswered fetch that is not linearizable, or 0 if there is none. */
     long getBacklogNanos(long nowNanos) {
         for (PendingCall call : pendingCalls.values()) {
@@ -170,8 +166,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         return 0;
     }
 
-    FailureDetector getDetector() {
-        return detector;
+    PeerMonitor getMonitor() {
+        return monitor;
     }
 
     /** Returns the age that the replica last reported, or {@link Long#MAX_VALUE} if it could not be read then. */

@@ -1,7 +1,7 @@
 package io.trimfan.store.replicated;
 
+import io.trimfan.balance.HedgePolicy;
 import io.trimfan.core.change.EntityKey;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
@@ -13,7 +13,7 @@ final class ShardClient {
     private final int shard;
     private final NodeConnector connector;
     private final ConnectionPool pool;
-    private final HedgePolicy hedgePolicy = new HedgePolicy();
+    private final HedgePolicy hedgePolicy = HedgedRead.createPolicy();
     private final ChangeIndexes ownWrites = new ChangeIndexes();
     private final ChangeIndexes reportedChanges = new ChangeIndexes();
 

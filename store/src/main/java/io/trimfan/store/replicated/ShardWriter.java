@@ -106,7 +106,7 @@ final class ShardWriter {
         long nowNanos = scheduler.getNanoTime();
         return replicas.stream()
                 .min(Comparator.comparing((NodeConnection replica) ->
-                                replica.getDetector().getSilenceNanos(nowNanos) >= ATTEMPT_TIMEOUT_NANOS)
+                                replica.getMonitor().getSilenceNanos(nowNanos) >= ATTEMPT_TIMEOUT_NANOS)
                         .thenComparing(replica -> replica.equals(failedReplica))
                         .thenComparing(replica -> replica.getStatus().role() != NodeStatus.RaftRole.LEADER)
                         .thenComparing(replica -> !replica.getStatus().writable()))

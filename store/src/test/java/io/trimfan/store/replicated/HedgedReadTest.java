@@ -8,7 +8,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.trimfan.core.hedge.HedgePolicy;
+import io.trimfan.balance.HedgePolicy;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
@@ -17,9 +17,12 @@ import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.transport.ManualScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,7 +47,7 @@ class HedgedReadTest {
             nodes.stream().map(node -> node.connection.getAddress()).toList(),
             STORE_ID,
             ZONE);
-    private final HedgePolicy policy = new HedgePolicy();
+    private final HedgePolicy policy = HedgedRead.createPolicy();
     private int sentFetchCount;
 
     /** Answers its fetches in order, at a limited rate. */
@@ -62,7 +65,9 @@ class HedgedReadTest {
         private long idleNanos;
         private long ageNanos;
         private String zone = "other";
+        private int shard;
         private int fetchCount;
+        private LongUnaryOperator deliveryTime = readyNanos -> readyNanos;
 
         FakeNode(int nodeId) {
             this.nodeId = nodeId;
@@ -94,7 +99,7 @@ class HedgedReadTest {
                         new NodeStatus(
                                 STORE_ID,
                                 nodeId,
-                                0,
+                                shard,
                                 1,
                                 NodeStatus.RaftRole.FOLLOWER,
                                 true,
@@ -111,7 +116,7 @@ class HedgedReadTest {
                         null);
             }
             scheduler.schedule(
-                    idleNanos - scheduler.getNanoTime(),
+                    deliveryTime.applyAsLong(idleNanos) - scheduler.getNanoTime(),
                     () -> clientChannel.writeInbound(new Envelope(envelope.requestId(), reply)));
         }
     }
@@ -210,6 +215,61 @@ class HedgedReadTest {
                 new HedgedRead<>(pool, 0, policy, scheduler, new Request.Fetch(0, false, List.of())).start();
         scheduler.advanceToMillis(170);
         return read.resultNow().ageNanos();
+    }
+
+    @Test
+    void pausesOfEveryReplicaDelayFewReads() {
+        for (FakeNode node : nodes.subList(3, REPLICA_COUNT)) {
+            node.shard = 1;
+            var _ = node.connection.sendRequest(new Request.ReadStatus());
+        }
+        scheduler.advanceToMillis(0);
+        RandomGenerator random = new SplittableRandom(1);
+        nodes.forEach(node -> node.fetchNanos = 0);
+        nodes.get(0).deliveryTime = new BusyHost(0.07, random);
+        nodes.get(1).deliveryTime = new BusyHost(0.16, random);
+        nodes.get(2).deliveryTime = new BusyHost(0.23, random);
+        int readCount = 10_000;
+        List<Long> latencies = new ArrayList<>();
+
+        for (long millis = 0, index = 0; index < readCount; index++) {
+            long startNanos = scheduler.getNanoTime();
+            var _ = new HedgedRead<>(pool, 0, policy, scheduler, new Request.Fetch(0, false, List.of()))
+                    .start()
+                    .thenRun(() -> latencies.add(scheduler.getNanoTime() - startNanos));
+            millis += Math.round(30 * random.nextExponential());
+            scheduler.advanceToMillis(millis);
+        }
+
+        latencies.sort(null);
+        assertThat(latencies.get(readCount * 99 / 100)).isLessThan(MILLISECONDS.toNanos(21));
+        assertThat(sentFetchCount).isLessThan(readCount * 6 / 5);
+    }
+
+    /** Delivers replies in order, after a median of 3 ms, and after any pause. Pauses last 15 ms on average. */
+    private static final class BusyHost implements LongUnaryOperator {
+        private final double stolenShare;
+        private final RandomGenerator random;
+        private long pauseEndNanos;
+        private long nextPauseNanos;
+        private long deliveryNanos;
+
+        BusyHost(double stolenShare, RandomGenerator random) {
+            this.stolenShare = stolenShare;
+            this.random = random;
+        }
+
+        @Override
+        public long applyAsLong(long readyNanos) {
+            while (nextPauseNanos <= readyNanos) {
+                double pauseNanos = 15e6 * random.nextExponential();
+                pauseEndNanos = nextPauseNanos + (long) pauseNanos;
+                nextPauseNanos += (long) (pauseNanos / stolenShare);
+            }
+            long transferNanos = (long) (3e6 * Math.exp(0.55 * random.nextGaussian()));
+            deliveryNanos = Math.max(deliveryNanos, Math.max(readyNanos, pauseEndNanos) + transferNanos);
+            return deliveryNanos;
+        }
     }
 
     private long countAnsweredReads() {
