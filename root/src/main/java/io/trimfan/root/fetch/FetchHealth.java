@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
-/** Distinguishes a fault of the store from a fetch that a busy machine has delayed past one request's timeout. Thread-safe. */
+/** Distinguishes a fault of one shard from a fetch that a busy machine has delayed past one request's timeout. Thread-safe. */
 final class FetchHealth {
     /** Longer than a busy host stalls a machine. */
     static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
@@ -26,8 +26,12 @@ final class FetchHealth {
     @GuardedBy("this")
     private long faultEndNanos;
 
+    @GuardedBy("this")
+    private long lastFaultNanos;
+
     FetchHealth(long nowNanos) {
         faultEndNanos = nowNanos;
+        lastFaultNanos = nowNanos;
     }
 
     synchronized Fetch startFetch(long nowNanos) {
@@ -40,10 +44,14 @@ final class FetchHealth {
         pendingFetches.remove(fetch);
         if (failed || nowNanos - fetch.startNanos >= MAX_DELAY_NANOS) {
             faultEndNanos = nowNanos + CacheEntry.MAX_AGE_NANOS;
+            lastFaultNanos = nowNanos;
+        } else if (fetch.startNanos - lastFaultNanos > 0) {
+            // Otherwise one pause of this root would let every late fetch of the next 29 s use an outdated row.
+            faultEndNanos = fetch.startNanos;
         }
     }
 
-    /** Whether a fetch has failed, or exceeded {@link #MAX_DELAY_NANOS}, within the age that a cached row may have. */
+    /** Whether a fetch has failed, or exceeded {@link #MAX_DELAY_NANOS}, within the age that a cached row may have, and no later one has been quick. */
     synchronized boolean hasFault(long nowNanos) {
         return nowNanos - faultEndNanos < 0
                 || (!pendingFetches.isEmpty() && nowNanos - pendingFetches.getFirst().startNanos >= MAX_DELAY_NANOS);

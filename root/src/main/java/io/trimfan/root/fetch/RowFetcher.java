@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.Row;
 import io.trimfan.root.fetch.CacheEntry.State;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,7 @@ final class RowFetcher {
 
     private final RowSource source;
     private final LongSupplier clock;
-    private final FetchHealth health;
+    private final List<FetchHealth> healthByShard;
     private final Counter fetchedRows;
     private final Counter fetchFailures;
     private final RateLimiter warnings = RateLimiter.create(0.2);
@@ -32,7 +34,9 @@ final class RowFetcher {
     RowFetcher(RowSource source, LongSupplier clock, MeterRegistry registry) {
         this.source = source;
         this.clock = clock;
-        health = new FetchHealth(clock.getAsLong());
+        healthByShard = Stream.generate(() -> new FetchHealth(clock.getAsLong()))
+                .limit(source.getShardCount())
+                .toList();
         fetchedRows = registry.counter("trimfan.root.fetch.rows");
         fetchFailures = registry.counter("trimfan.root.fetch.failures");
     }
@@ -45,6 +49,7 @@ final class RowFetcher {
                 .startFetch(rows.stream().map(row -> row.key).toList())
                 .stream()
                 .map(part -> {
+                    FetchHealth health = getHealth(rows.get(part.indexes().getFirst()).key);
                     FetchHealth.Fetch fetch = health.startFetch(clock.getAsLong());
                     return part.result().whenComplete((reads, failure) -> {
                         health.finishFetch(fetch, failure != null, clock.getAsLong());
@@ -54,8 +59,12 @@ final class RowFetcher {
     }
 
     /** See {@link FetchHealth#hasFault}. */
-    boolean hasFault() {
-        return health.hasFault(clock.getAsLong());
+    boolean hasFault(EntityKey key) {
+        return getHealth(key).hasFault(clock.getAsLong());
+    }
+
+    private FetchHealth getHealth(EntityKey key) {
+        return healthByShard.get(key.computeShard(healthByShard.size()));
     }
 
     boolean hasHiddenValues(Row row) {

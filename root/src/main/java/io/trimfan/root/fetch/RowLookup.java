@@ -1,6 +1,7 @@
 package io.trimfan.root.fetch;
 
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.store.backend.StoreFutures;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one request and scope, some of which may still be on their way. Not thread-safe. */
@@ -23,11 +24,11 @@ public final class RowLookup {
     private final @Nullable Row[] rows;
     private final BitSet deletedIndexes = new BitSet(0);
     private final BitSet overdueIndexes = new BitSet(0);
-    private final BooleanSupplier hasStoreFault;
+    private final Predicate<EntityKey> hasShardFault;
     private final List<Miss> misses = new ArrayList<>();
 
-    RowLookup(long[] ids, RequiredGroups groups, BooleanSupplier hasStoreFault, long startNanos) {
-        this.hasStoreFault = hasStoreFault;
+    RowLookup(long[] ids, RequiredGroups groups, Predicate<EntityKey> hasShardFault, long startNanos) {
+        this.hasShardFault = hasShardFault;
         this.groups = groups;
         this.ids = ids;
         this.startNanos = startNanos;
@@ -42,7 +43,7 @@ public final class RowLookup {
         deletedIndexes.set(index);
     }
 
-    /** Marks a cached row whose change must have been used by now. It is dropped unless the store has a fault. */
+    /** Marks a cached row whose change must have been used by now. It is dropped unless its shard has a fault. */
     void markOverdue(int index) {
         overdueIndexes.set(index);
     }
@@ -99,7 +100,7 @@ public final class RowLookup {
                         && !entry.hasGroups(miss.row.key.scope(), groups)) {
                     failedIndexes.set(miss.index);
                 }
-            } else if (overdueIndexes.get(miss.index) && !hasStoreFault.getAsBoolean()) {
+            } else if (overdueIndexes.get(miss.index) && !hasShardFault.test(miss.row.key)) {
                 rows[miss.index] = null;
                 failedIndexes.set(miss.index);
             } else if (!miss.optional) {

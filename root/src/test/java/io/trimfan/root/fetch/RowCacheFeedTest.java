@@ -143,6 +143,41 @@ class RowCacheFeedTest {
     }
 
     @Test
+    void changedRowDoesNotStandInOnceItsShardAnswersAgain() {
+        long[] ids = listIdsOfShard(0);
+        loadRows(1000, ids[0]);
+        reportChanges(1100, ids[0]);
+        lookUpRows(10_000, ids[1]);
+        scheduler.advanceToMillis(10_600);
+        completeFetches(7);
+        loadRows(10_700, ids[2]);
+
+        assertThat(lookUpRows(20_000, ids[0]).collectRows().rows()).containsOnlyNulls();
+    }
+
+    @Test
+    void changedRowStandsInOnlyForAFaultOfItsOwnShard() {
+        long healthyId = listIdsOfShard(0)[0];
+        long[] failedIds = listIdsOfShard(1);
+        loadRows(1000, healthyId, failedIds[0]);
+        reportChanges(1100, healthyId, failedIds[0]);
+        lookUpRows(10_000, failedIds[1]);
+        fetches.removeLast().result().completeExceptionally(new IOException("the shard is down"));
+
+        FetchedRows rows = lookUpRows(20_000, healthyId, failedIds[0]).collectRows();
+
+        assertThat(rows.failedIndexes().stream()).containsExactly(0);
+        assertThat(rows.rows()[0]).isNull();
+        assertThat(rows.getRevision(1)).isEqualTo(7);
+    }
+
+    private static long[] listIdsOfShard(int shard) {
+        return LongStream.range(0, 100)
+                .filter(id -> new EntityKey(Scope.CANDIDATE, id).computeShard(SHARD_COUNT) == shard)
+                .toArray();
+    }
+
+    @Test
     void changedRowWithoutValuesIsAMiss() {
         long[] ids = LongStream.range(1, 100).toArray();
         lookUpRows(1000, ids);

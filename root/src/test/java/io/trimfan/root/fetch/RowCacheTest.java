@@ -65,7 +65,7 @@ class RowCacheTest {
     @Test
     void repeatedIdGetsOneRevisionAlthoughItChangedDuringTheLookup() {
         RowLookup lookup =
-                new RowLookup(LongStream.range(0, 500).map(index -> index % 200).toArray(), NO_GROUPS, () -> false, 0);
+                new RowLookup(LongStream.range(0, 500).map(index -> index % 200).toArray(), NO_GROUPS, _ -> false, 0);
         for (int index = 0; index < 500; index++) {
             lookup.setCachedRow(index, TestRows.createRow(index + 1, 8));
         }
