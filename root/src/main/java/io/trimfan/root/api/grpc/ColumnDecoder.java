@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** Converts the protobuf form of a column. {@link Column} checks its shape and the range of each element. */
@@ -77,6 +78,10 @@ final class ColumnDecoder {
         int[] listLengths = Ints.toArray(message.getListLengthsList());
         if (feature.list() && listLengths.length == 0 && rowCount - nullRows.cardinality() == 1) {
             listLengths = new int[] {elementCount};
+        } else if (!feature.list() && !feature.isScalar() && listLengths.length == rowCount - nullRows.cardinality()) {
+            // A client without the catalog cannot tell vectors of integers from lists of one length.
+            Arrays.stream(listLengths).forEach(length -> ElementCodec.checkLength(feature, length));
+            listLengths = new int[0];
         }
         Column.Shape shape = new Column.Shape(rowCount, elementCount, nullRows, listLengths);
         if (message.getIntsCount() == elementCount) {

@@ -81,6 +81,18 @@ class ColumnDecoderTest {
                 .hasMessageContaining("'x' is a float32 number that may have lost digits");
     }
 
+    @Test
+    void vectorTakesOnlyListLengthsThatEqualItsDimension() throws IOException {
+        Feature feature = Feature.of("x", Scope.PAIR, ValueType.INT32).withDimension(2);
+        FeatureColumn vectors = TextFormat.parse("ints: [1, 2, 3, 4] list_lengths: [2, 2]", FeatureColumn.class);
+        FeatureColumn lists = TextFormat.parse("ints: [1, 2, 3, 4] list_lengths: [3, 1]", FeatureColumn.class);
+
+        assertThat(ColumnDecoder.decodeColumn(feature, vectors, 2).getValue(1).getLong(0))
+                .isEqualTo(3);
+        assertThatThrownBy(() -> ColumnDecoder.decodeColumn(feature, lists, 2))
+                .hasMessageContaining("'x' has 3 elements, expected 2");
+    }
+
     private static Column readFloat(Feature feature, float value) throws IOException {
         return ColumnDecoder.readColumn(
                 feature,
