@@ -1,4 +1,4 @@
-"""Trains two versions of a feed ranker with three heads on synthetic impressions, and writes the files of the example."""
+"""Trains two versions of a feed ranker with three heads on synthetic impressions, and writes the example's files."""
 
 import json
 from pathlib import Path

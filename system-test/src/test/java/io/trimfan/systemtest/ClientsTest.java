@@ -85,35 +85,51 @@ class ClientsTest {
     }
 
     @Test
-    void pythonExampleTypeChecksAndBlendsScores(@TempDir Path stubs) throws Exception {
+    void pythonExampleBlendsScores() throws Exception {
         String python = System.getenv("TRIMFAN_TEST_PYTHON");
         Programs.assumeInstalled(
-                python != null,
-                "TRIMFAN_TEST_PYTHON does not name a Python with grpcio-tools, mypy and types-protobuf");
-        Map<String, String> environment = Map.of("PYTHONPATH", stubs.toString(), "MYPYPATH", stubs.toString());
-        String script = "examples/clients/blend_scores.py";
+                python != null, "TRIMFAN_TEST_PYTHON does not name a Python with grpcio, pandas and protobuf");
+        Map<String, String> environment = Map.of("PYTHONPATH", "python/src", "ROOT", getRootAddress());
+        String documentedCode =
+                findMatches("docs/python.md", "(?s)```python\n(.*?)```").getFirst();
+
+        assertThat(documentedCode).endsWith("# " + runProgram(environment, python, "-c", documentedCode));
+        assertRankings(() -> runProgram(environment, python, "examples/clients/blend_scores.py", getRootAddress()));
+    }
+
+    @Test
+    void goExamplePassesItsLintersAndBlendsScores(@TempDir Path directory) throws Exception {
+        Stream.of("go", "gofmt", "protoc", "protoc-gen-go", "protoc-gen-go-grpc")
+                .forEach(Programs::assumeOnPath);
+        Path libraries = Path.of("/usr/share/gocode");
+        Programs.assumeInstalled(
+                Files.exists(libraries.resolve("src/google.golang.org/grpc")),
+                "Debian's package golang-google-grpc-dev is not installed");
+        Path stubs = Files.createDirectory(directory.resolve("src"));
+        Map<String, String> environment = Map.of(
+                "GO111MODULE",
+                "off",
+                "CGO_ENABLED",
+                "0",
+                "GOPATH",
+                directory + ":" + libraries,
+                "GOCACHE",
+                Path.of("target", "go-cache").toAbsolutePath().toString());
+        String source = "examples/clients/blend_scores.go";
+        String program = directory.resolve("blend_scores").toString();
+
         runProgram(
                 environment,
-                python,
-                "-m",
-                "grpc_tools.protoc",
+                "protoc",
                 "-Iapi/src/main/proto",
                 "trimfan/v1/scoring.proto",
-                "--python_out=" + stubs,
-                "--pyi_out=" + stubs,
-                "--grpc_python_out=" + stubs);
-        runProgram(
-                environment,
-                python,
-                "-m",
-                "mypy",
-                "--strict",
-                "--allow-untyped-calls",
-                "--follow-imports=silent",
-                "--cache-dir=" + stubs.resolve("cache"),
-                script);
+                "--go_out=" + stubs,
+                "--go-grpc_out=" + stubs);
+        assertThat(runProgram(environment, "gofmt", "-d", source)).isEmpty();
+        runProgram(environment, "go", "vet", source);
+        runProgram(environment, "go", "build", "-o", program, source);
 
-        assertRankings(() -> runProgram(environment, python, script, getRootAddress()));
+        assertRankings(() -> runProgram(Map.of(), program, getRootAddress()));
     }
 
     @Test

@@ -38,6 +38,8 @@ class ReleaseArchiveTest {
         assertThat(directory.resolve("api/src/main/proto/trimfan/v1/scoring.proto"))
                 .exists();
         assertThat(directory.resolve("client")).isDirectoryContaining("glob:**trimfan-client-*.jar");
+        assertThat(directory.resolve("python/pyproject.toml")).exists();
+        assertThat(directory.resolve("python/src/trimfan/v1/scoring_pb2.py")).exists();
         assertThat(findBrokenLinks()).isEmpty();
 
         Cli.Result demo = runScript("bin/trimfan demo --keep").assertSuccess();
