@@ -27,3 +27,56 @@ The new figures are in `/v1/overview`, because released commands parse `/v1/stat
 
 `--dump-dom` cannot type a token or watch a page change. Selenium needs a driver that matches the browser, and Playwright bundles Node.js.
 The tests instead send seven DevTools commands over the JDK's WebSocket client.
+
+## Faults that lose no response
+
+The list of problems came from lost responses and from connections, so it missed every fault that a cache, a replica or a long deadline hides.
+Each was tried on a cluster of 2 partitions, a replicated store and 80 requests per second with a deadline of 2 s, polling `/v1/overview` twice per second.
+
+| Fault | At 751835ba | Now |
+| --- | --- | --- |
+| All store nodes killed | Healthy for 29 s, and again 11 s after the traffic had stopped | A loss after 4 s, also without traffic |
+| Both leaves of a partition paused for 450 ms of every 500 | Healthy throughout | The partition and its leaves are named after 6 s, and `leaf` is the slowest stage |
+| One leaf paused so | Healthy throughout | Named after 6 s |
+| A leaf stopped by SIGTERM | Healthy | Named at once |
+| `rollout run` rolls back | Healthy | A warning with the failed check, and a table of changes |
+| 16 canaries | The root counted 10 of the stable version's 526 results | 529 of 529 |
+
+Two reported faults were already fixed: `gather` was recorded for 900 of 901 requests, and store nodes had latency and size metrics. Both now have tests.
+
+### Finding a slow leaf
+
+| Option | Result |
+| --- | --- |
+| The time until each partition's result | Rejected. After a hedge, it blames the replica that answered. |
+| The ejections that routing makes | Rejected. A full-size run had 51,787 in 72 s, and a state that lasts 40 ms is missed by a poll. |
+| A histogram per leaf on each root | Rejected. 150 roots with 120 leaves each would add 250,000 series. |
+| The mean round trip over 10 s | Rejected on paper. An idle root has 3 to 6 heartbeats in that time, so one pause would make a leaf slow. |
+| The median of each second's mean round trip, less the scoring | Chosen for the page. A second without an answer counts once the leaf is unresponsive. It takes half of the window to react. |
+| The leaf's own estimate of each message's delay | Chosen for the metrics. It covers all roots with 13 series per leaf, and heartbeats keep it alive while the roots avoid the leaf. |
+
+The delays of 40 frames and the stages of one response cost 0.6 to 0.8 µs, uncontended, by `bin/microbench --main format.ResponseMeasurement`. That is 0.03% of a root's 2.4 ms.
+
+### The partition closest to its capacity
+
+The first version ranked by the leaves' CPU utilization, and warned at 80%. But at full size a saturated partition's leaves were 72% busy, and their hosts took the rest. So a
+partition that the pool judges saturated, by the wait in its queues, now ranks first.
+
+A root connects to 3 of a partition's leaves. It reads the others' states and all loads from the registry, and only while a page is open: watching
+300 reports that change every 10 s would wake each of 150 roots 30 times per second.
+
+### The store
+
+The change feed's proofs already show that a shard is alive, so a healthy store gets no extra message. They do not tell a dead shard from a broken feed, and a feed can be off.
+So a shard without proofs gets one read per second.
+
+### Meters of old versions
+
+They were evicted in the order of their creation, 16 per model, which allowed 10,000 series per root. Evicting the least recently used would still drop a stable version
+during a canary for all users, and would keep an undeployed model's. So a version now keeps its meters while a deployment selects it or it gets frames.
+
+### The dashboard
+
+A label per partition on every series of a leaf would end them all when the leaf moves, and the benchmark reads them without labels. So one series, `trimfan_leaf_info`, has it, and queries join.
+
+No Grafana package was available from Debian 12 or conda-forge, so the dashboard has not been rendered.
