@@ -1,6 +1,6 @@
 # Reading the catalog through the leaves
 
-[K7](k07-inline-value-dropped.md), [K35](k35-write-with-outdated-catalog.md) and [K84](k84-cold-start-row-without-registry.md) have one cause: a root without the
+[K7](bugs/k07-inline-value-dropped.md), [K35](bugs/k35-write-with-outdated-catalog.md) and [K84](bugs/k84-cold-start-row-without-registry.md) have one cause: a root without the
 registry follows rollouts through its leaves, but its catalog stood still.
 
 | Option | Why not |

@@ -1,7 +1,7 @@
 # A store and a registry begin only on an operator's command
 
 **Problem.** Empty disks cannot tell a new cluster from one whose volumes are unmounted or whose other nodes are down. Each rule that guessed left a case:
-[K404](k404-empty-founders-create-second-store.md), [K492](k492-damaged-logs-start-second-log.md) and [K463](k463-two-registry-disks-return.md).
+[K404](bugs/k404-empty-founders-create-second-store.md), [K492](bugs/k492-damaged-logs-start-second-log.md) and [K463](bugs/k463-two-registry-disks-return.md).
 
 ## The store
 
@@ -25,7 +25,7 @@ This deleted `CreationGuard`, the notices in polls, the polling thread during a 
 `admin create-registry` leaves a file in one member's directory, which counts only while no member has a cluster. An empty majority
 beside a log needs `admin force-quorum`, which already skips ZooKeeper's epoch ahead. So the history that the operator chose wins if the disks return.
 
-The creation does not skip the epoch: that was [K331](k331-empty-registry-replaces-intact-disks.md). Members refuse unknown keys in each other's status, so the
+The creation does not skip the epoch: that was [K331](bugs/k331-empty-registry-replaces-intact-disks.md). Members refuse unknown keys in each other's status, so the
 request travels on a new endpoint, `/origin`.
 
 The rule that an unused cluster gives way to one with content stays. It now covers an operator who creates a registry by mistake, and it discards nothing.

@@ -106,4 +106,4 @@ A request of one candidate is no cheaper than one of 900, so nearly all of the c
 
 - Without batches, a request wakes a thread of the root 11 times, and a wake-up with its sleep costs about 45 µs. With them it is 6 times.
 - Of the API's 580 µs, about 130 are in the kernel and 150 in Netty's HTTP/2 codec.
-- C2's usual pruning of untaken branches was 6% faster in one pair (2,448 and 2,301 µs). It stays off for [the first requests](k82-first-requests.md).
+- C2's usual pruning of untaken branches was 6% faster in one pair (2,448 and 2,301 µs). It stays off for [the first requests](bugs/k82-first-requests.md).

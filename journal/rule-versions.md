@@ -28,15 +28,15 @@ leaves backups in their format.
 
 ## Version 3
 
-It starts in the same way. It changes [redeliveries with a default TTL](k154-replay-restores-expired-group.md),
-[ties after an expiry](k181-ties-after-an-expiry.md) and the [limit on imports](k153-held-updates-exceed-entity-limit.md). Its state is again in reserved records.
+It starts in the same way. It changes [redeliveries with a default TTL](bugs/k154-replay-restores-expired-group.md),
+[ties after an expiry](bugs/k181-ties-after-an-expiry.md) and the [limit on imports](bugs/k153-held-updates-exceed-entity-limit.md). Its state is again in reserved records.
 
 ## Version 4
 
-It adds the [mark of an unfinished import](k426-unfinished-restore-is-scored.md). It also tells a follower that its leader
-[probes senders](k305-killed-root-write-overtakes.md).
+It adds the [mark of an unfinished import](bugs/k426-unfinished-restore-is-scored.md). It also tells a follower that its leader
+[probes senders](bugs/k305-killed-root-write-overtakes.md).
 
-It also applies [each group of an update with an event time by itself](k22-update-before-its-write.md#updates-of-several-groups). That stores nothing new, so writers of 6331c605 can share a SQLite or Valkey store.
+It also applies [each group of an update with an event time by itself](bugs/k22-update-before-its-write.md#updates-of-several-groups). That stores nothing new, so writers of 6331c605 can share a SQLite or Valkey store.
 
 ## Version 5
 
@@ -58,6 +58,6 @@ snapshot. No call failed. The four replicas were equal byte for byte after each 
 | From | To | Shards | Acknowledged changes | Scores | Longest write stall | Result |
 | --- | --- | ---: | ---: | ---: | ---: | --- |
 | 729a25e9 | 0b1c321a | 2 | 99,230 | 2.2 M | 0.4 s | Passed |
-| 0b1c321a | 7878acc9, with [one more fix](stale-reply-beside-waiting-writes.md) | 1 | 66,367 | 1.7 M | 0.3 s | Passed |
+| 0b1c321a | 7878acc9, with [one more fix](bugs/stale-reply-beside-waiting-writes.md) | 1 | 66,367 | 1.7 M | 0.3 s | Passed |
 
 **It can fail.** A build that applied old entries by the latest rule was reported with `EVENT_ORDER` for 2 entities, on each replica. That run upgraded only the store nodes.

@@ -19,7 +19,7 @@ Admission control reacts only to a standing queue, which is too late for optiona
 new request at once and the response took under half of its deadline, and it uses only a connection with nothing in flight. That
 bounds it at one frame per connection. In `ShadowScenarioTest`, a shadow of 20 ms against a stable 1 ms costs no response.
 
-A request can still wait behind a shadow frame, until [its time limit](record-22-slow-shadow.md). A second thread pool on the leaf
+A request can still wait behind a shadow frame, until [its time limit](bugs/record-22-slow-shadow.md). A second thread pool on the leaf
 would remove that wait, at the price of answers out of order. It was not built.
 
 ## A wrong guess

@@ -155,7 +155,7 @@ Untested guess: nodes log synchronously, so a stalled disk may stop a root's thr
 
 ## After reads stopped needing a leader
 
-With [K73](k73-own-write-blocked-reads.md) and [K74](k74-absence-during-an-election.md) fixed, the check no longer excuses an unproven absence after one node's
+With [K73](bugs/k73-own-write-blocked-reads.md) and [K74](bugs/k74-absence-during-an-election.md) fixed, the check no longer excuses an unproven absence after one node's
 fault. 32 schedules on three reserved cores passed, the new faults included, and the longest write stall was 2.0 s.
 
 Seven more ran on four cores that other programs shared, and one of them failed `READS_CONTINUE` (seed 66, with `--faults REPLACE_VOTER,EXCHANGE_ADDRESSES,INBOUND_CUT,RESTART_ROOT`).
@@ -169,7 +169,7 @@ A root gave 429 to 11 requests, 11 s after the leader's kill, while the replaced
 | 0b1c321a | `--schedules 8 --faults INBOUND_CUT,WRONG_CLOCK,DAMAGE_WHILE_RUNNING,KILL_DURING_COPY` | 99,552 | 2.2 M | 1.7 s | Passed |
 | 371becdc | `--seed 169048 --schedules 24`, the shortest range among the first 200,000 seeds that draws all 30 faults | 178,888 | 4.2 M | 2.5 s | `READS_CONTINUE` in one schedule |
 
-Nothing was lost, stale or wrong. The violation was 2 requests, and [a bug of the store's client](stale-reply-beside-waiting-writes.md). 
+Nothing was lost, stale or wrong. The violation was 2 requests, and [a bug of the store's client](bugs/stale-reply-beside-waiting-writes.md). 
 The stall of 2.5 s followed a cut of the leader's outbound connections to its peers.
 
 **The failures under load, which the sections above leave open (record 7).** In these 32 schedules no write stalled for 3 s, and every root returned its metrics. Roots refused requests only in the

@@ -26,7 +26,7 @@ expiry are kept in metadata beside the row, so the row format that roots read is
 
 `EventOrderPropertyTest` shuffles and repeats events, and compares the result with their application in time order. At first, writes,
 updates and deletions together converged only on a second delivery, because an update that overtook the write that creates its group was
-dropped. [Such updates are now held](k22-update-before-its-write.md), and that entry covers updates of several groups.
+dropped. [Such updates are now held](bugs/k22-update-before-its-write.md), and that entry covers updates of several groups.
 
 ## How late an expiry is
 

@@ -7,7 +7,7 @@
 In a running root the API took 800 µs, against a [roofline](../root-cpu.md) of 100. **No design came near that.** In a profile from separate machines,
 the kernel had a quarter, decoding 7%, encoding 13% and the status counters 4%. Most of the rest was spread over Armeria and Netty's HTTP/2 codec.
 
-Except for the first row, the variants ran side by side as [in the comparison of transports](../leaf-messages.md#system-calls-wake-ups-and-netty).
+Except for the first row, the variants ran side by side as [in the comparison of transports](leaf-messages.md#system-calls-wake-ups-and-netty).
 The machine was busy, so compare only within a row. Cells list three rounds of one run.
 
 | Design | Unchanged, µs | With it, µs | Kept |

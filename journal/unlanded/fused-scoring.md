@@ -9,7 +9,7 @@
 - `WordTreeScorer` resolves the splits on user features once per frame, and blends leaf values bottom-up. That needs no lookup of a leaf
   from a bitmask, for which AVX2 has no instruction. The prototype's bitmasks were not built.
 - Tiles remain for 64-bit values, nullable `int32` and vectors, categorical splits on candidates, float64 ensembles and large trees. Plain
-  frames also keep them, because their columns are already narrow. So there are [two sets of kernels](../fused-scoring.md#why-plain-frames-keep-their-own-kernels).
+  frames also keep them, because their columns are already narrow. So there are [two sets of kernels](fused-scoring.md#why-plain-frames-keep-their-own-kernels).
 - The index is tables of up to 1 MiB that double separately, so growing needs no second table and no long pause.
 - A pin now stops the ring's head, and the tail runs up to 4 MiB ahead. Before, a row that some frame always pinned could block every insertion.
 - The warm-up commits a third of the cache, at most 512 MiB. **That moves CPU time to the start and saves none;** a leaf with a full cache never
@@ -81,4 +81,4 @@ variant left the conversion out. That gives wrong scores, and a lower bound for 
 
 Even with no conversion, plain frames would be at least a third slower. Column kernels compare up to four times as many narrow values per instruction, skip
 nulls, and locate each column once per tile rather than once per 64 rows. Cached rows, in turn, were 11 to 17% slower with
-the column kernels, as [measured above](../fused-scoring.md#what-each-change-to-the-blocks-gained). So both sets stay.
+the column kernels, as [measured above](../fused-scoring.md). So both sets stay.

@@ -31,7 +31,7 @@ By a profile with three threads, a frame of 500 Âµs held the read lock for 101 Â
 
 ## Results
 
-Four threads, three alternating runs. The new build also has [the cheaper derivation](../derived-rows.md#the-leafs-cpu-time).
+Four threads, three alternating runs. The new build also has [the cheaper derivation](derived-rows.md#the-leafs-cpu-time).
 
 | Frames | Old, frames/s | New | Old, p99 ms | New |
 | --- | --- | --- | --- | --- |

@@ -43,7 +43,7 @@ A plain fan-out also scanned all rows for missing values once per frame, which w
 ## Cold starts with load shedding
 
 `bin/trimfan bench run workloads/wanderpost.json --rate 1000 --time-scale 0.3` on new clusters, in the order of the rows. 5468972 has the
-[changes against congestion collapse](../store-overload.md#congestion-collapse-of-the-replicated-store). Each commit ran with its default, `auto` or `off`.
+[changes against congestion collapse](store-overload.md#congestion-collapse-of-the-replicated-store). Each commit ran with its default, `auto` or `off`.
 The third run of 5468972 was not started, because the comparison had reached its time limit. No run had a wrong score or a stale row, or a refusal after the warm-up.
 
 | Commit | Complete, % of 18,155 | Incomplete: `fetch`, other | p50, p99, ms | Fetch p99, ms | Roots' CPU, ms | Leaves' | Store's | Sent, MB | Store rows per candidate | vCPU wait, s |
@@ -54,7 +54,7 @@ The third run of 5468972 was not started, because the comparison had reached its
 | 5468972 | 100 | 0, 0 | 14.0, 52 | 20 | 8.66 | 12.25 | 1.85 | 9.88 | 0.154 | 7 |
 | 729a25e | 99.939 | 9, 2 | 15.3, 82 | 47 | 8.84 | 11.96 | 2.12 | 9.88 | 0.228 | 15 |
 
-The last column is the time that the 32 vCPUs waited for the host, over about 300 s that include a [run with row reuse](../root-cpu.md#all-changes-since-729a25e). Every frame took one exchange.
+The last column is the time that the 32 vCPUs waited for the host, over about 300 s that include a [run with row reuse](root-cpu.md#all-changes-since-729a25e). Every frame took one exchange.
 
 Both runs of 5468972 had a lower p50 and p99 than all three of 729a25e, and read a third fewer rows. The second run of 729a25e was still recovering from its cold start:
 all but 6 of its incomplete requests were in the first 4 s after the warm-up. The median of 14 ms is above the 12.2 and 13.7 of 2f574e5, but those runs did not alternate with these.

@@ -7,16 +7,16 @@
 | Stage | What its roofline counts | Roofline, µs | Measured, µs | Designs tried |
 | --- | --- | ---: | ---: | --- |
 | 40 sends, in the kernel | 40 wake-ups, 1 MB copied, 40 passes through TCP of 5 µs | 900 | 1,220 | [Packed workers and batches](../leaf-messages.md) |
-| 40 receives, and the worker's sleep | 40 calls of 3 µs, 10 sleeps of 5 µs | 170 | 350 | The same; [a poll per millisecond, io_uring](../leaf-messages.md#system-calls-wake-ups-and-netty) |
-| Netty's writes and reads | 80 messages of 0.5 µs | 40 | 270; now about a third less | [Direct writes, one read buffer per thread](../leaf-messages.md#system-calls-wake-ups-and-netty) |
-| Planning frames | 900 directory lookups of 3 lines, a digest of 14 kB, 14 copies of 18 kB | 70 | 700 | Reused scratch memory, interned names, a transposed bit matrix; [byte planes, measured samples](../root-cpu.md#redesigns-of-the-fan-out) |
-| Building frames | 1 MB copied and checksummed, 300 rows of 0.15 µs | 150 | 440; now 20-30% less | Prefetching each row; [one buffer for all frames, shared columns, prefetching all rows](../root-cpu.md#redesigns-of-the-fan-out) |
-| Cache reports | 1,500 changes | 20 | 160 | Branch-free lookups, batches; [one array, a rate limit](../root-cpu.md#cache-reports-at-10-million-posts) |
-| Decoding and recording answers | 144 kB copied and tested | 30 | 220 | A cheaper test for finite scores; [scores copied once, recording in one pass](../root-cpu.md#redesigns-of-the-fan-out) |
-| Cache lookup | 900 lookups of 2 lines, and the row filter | 30 | 340 | A batched filter; [no entry objects](../root-cpu.md#redesigns-of-the-fan-out) |
-| Store client | 2 wake-ups, 100 kB copied twice | 60 | 430 | [Batched insertion, fetching on the request's event loop](../store-client.md#cpu-time) |
-| Client API | 3 wake-ups, 200 kB copied twice | 100 | 800 | Earlier compilation; [no generated stubs](../client-api.md); [Netty's HTTP/2 codec, the workers' event loops](../client-api.md#redesigns-for-the-4-ms-goal) |
-| Other: queued steps, connection maintenance, JIT, GC, metrics | | | 440 | [Skipping steady partitions](../root-cpu.md#redesigns-of-the-fan-out) |
+| 40 receives, and the worker's sleep | 40 calls of 3 µs, 10 sleeps of 5 µs | 170 | 350 | The same; [a poll per millisecond, io_uring](leaf-messages.md#system-calls-wake-ups-and-netty) |
+| Netty's writes and reads | 80 messages of 0.5 µs | 40 | 270; now about a third less | [Direct writes, one read buffer per thread](leaf-messages.md#system-calls-wake-ups-and-netty) |
+| Planning frames | 900 directory lookups of 3 lines, a digest of 14 kB, 14 copies of 18 kB | 70 | 700 | Reused scratch memory, interned names, a transposed bit matrix; [byte planes, measured samples](root-cpu.md#redesigns-of-the-fan-out) |
+| Building frames | 1 MB copied and checksummed, 300 rows of 0.15 µs | 150 | 440; now 20-30% less | Prefetching each row; [one buffer for all frames, shared columns, prefetching all rows](root-cpu.md#redesigns-of-the-fan-out) |
+| Cache reports | 1,500 changes | 20 | 160 | Branch-free lookups, batches; [one array, a rate limit](root-cpu.md#cache-reports-at-10-million-posts) |
+| Decoding and recording answers | 144 kB copied and tested | 30 | 220 | A cheaper test for finite scores; [scores copied once, recording in one pass](root-cpu.md#redesigns-of-the-fan-out) |
+| Cache lookup | 900 lookups of 2 lines, and the row filter | 30 | 340 | A batched filter; [no entry objects](root-cpu.md#redesigns-of-the-fan-out) |
+| Store client | 2 wake-ups, 100 kB copied twice | 60 | 430 | [Batched insertion, fetching on the request's event loop](store-client.md#cpu-time) |
+| Client API | 3 wake-ups, 200 kB copied twice | 100 | 800 | Earlier compilation; [no generated stubs](../client-api.md); [Netty's HTTP/2 codec, the workers' event loops](client-api.md#redesigns-for-the-4-ms-goal) |
+| Other: queued steps, connection maintenance, JIT, GC, metrics | | | 440 | [Skipping steady partitions](root-cpu.md#redesigns-of-the-fan-out) |
 | **Total** | | **1,570** | **5,370** | |
 
 Only the sends are within twice their roofline. The rest is flat: no Java method takes more than 141 µs, and only two take more than 75. Each request moves about

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /**
  * Sends {@link Message.Progress} on all connections of one serving thread while a long frame keeps it from answering any of them.
- * Only that thread accesses it. See journal/k70-failover-from-busy-leaf.md.
+ * Only that thread accesses it. See journal/bugs/k70-failover-from-busy-leaf.md.
  */
 final class ProgressReporter implements Runnable {
     /** A root suspects a leaf after a silence of 40 ms, or half of the timeout if that is less. */

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the latest commit of a Valkey or Redis store in the registry, so that a loss is noticed even if no process outlives it.
- * No write waits for a report. See journal/record-18-loss-without-a-running-root.md.
+ * No write waits for a report. See journal/bugs/record-18-loss-without-a-running-root.md.
  */
 public final class CommitWitness implements AutoCloseable {
     private static final Logger logger = LoggerFactory.getLogger(CommitWitness.class);

@@ -174,7 +174,7 @@ final class EntityState {
 
     /**
      * With an event time, each group's part applies by itself. Whether all of the groups existed at that time cannot be told
-     * from bounded state, so the result would depend on the order of arrival. See journal/k22-update-before-its-write.md.
+     * from bounded state, so the result would depend on the order of arrival. See journal/bugs/k22-update-before-its-write.md.
      */
     ChangeResult applyUpdate(long newRevision, List<FeatureAssignment> assignments, long eventMillis) {
         if (!splitsUpdates || eventMillis == NO_TIME || assignments.isEmpty()) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * a direction only if it sees missing values, and otherwise has the fixed one of its tree method.
  */
 final class DefaultDirections {
-    /** Smaller models from sparse matrices often have one direction too. See journal/k30-sparse-matrices.md. */
+    /** Smaller models from sparse matrices often have one direction too. See journal/bugs/k30-sparse-matrices.md. */
     private static final int MIN_UNIFORM_SPLIT_COUNT = 1000;
 
     private static final int MIN_THRESHOLD_COUNT = 4;

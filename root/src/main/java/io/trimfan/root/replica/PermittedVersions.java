@@ -17,7 +17,7 @@ public final class PermittedVersions {
     /*
      * A superseded deployment stays valid for a grace period, so that partitions answer while their leaves load a rollback's target. A root
      * may hear of a change long after it was saved, so the period counts from the last time at which the root is sure to have known every
-     * change. Deployments of undeployed models are not read, so all their versions count as withdrawn. See journal/withdrawn-versions.md.
+     * change. Deployments of undeployed models are not read, so all their versions count as withdrawn. See journal/bugs/withdrawn-versions.md.
      */
     private static final long GRACE_NANOS = SECONDS.toNanos(29);
 

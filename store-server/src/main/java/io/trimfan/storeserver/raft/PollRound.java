@@ -43,7 +43,7 @@ public record PollRound(long startNanos, Map<Integer, LogState> states) {
      * Returns an index that covers every write that was acknowledged before the round started, or null. It needs no leader:
      * a majority knows of a write's commit before it is acknowledged, and shares a voter with any majority that responds. The
      * voters of the highest index decide, since a majority of them would have to hold any later change of the voters, and a
-     * node with an uncommitted change reports no index. See journal/k74-absence-during-an-election.md.
+     * node with an uncommitted change reports no index. See journal/bugs/k74-absence-during-an-election.md.
      */
     @Nullable
     Long findAcknowledgedIndex() {

@@ -6,7 +6,7 @@ When both volumes returned, the third's log overwrote them. Release 0.2.0 does t
 **Cause.** That start was the runbook's loss of two disks: it began an epoch from the survivor's log. A disk from an abandoned restore could win an
 election too, since it has the cluster's ID and ZooKeeper's epochs start again on empty disks.
 
-**Fix.** An empty majority [votes only on a command](explicit-creation.md). Members also compare when their logs were created, and two unrelated logs of one
+**Fix.** An empty majority [votes only on a command](../explicit-creation.md). Members also compare when their logs were created, and two unrelated logs of one
 cluster wait for an operator, unless a quorum has the later epoch.
 
 **What failed.** No choice of a log is right. The same three disks result when one member gets a stale disk, one has lagged, and only the

@@ -10,7 +10,7 @@ the first rewrite, writers store the server's counters of `CONFIG SET` and of re
 wait unless those counters are unchanged. A commit that starts an epoch now also waits for a poll of the history, since one directly after `FLUSHALL`
 was acknowledged.
 
-**Rejected.** `WAITAOF`: Redis 7.0 lacks it, and Valkey 9.1 [answers before the fsync](feature-store.md). `aof_base_size`: it says nothing certain about a file that
+**Rejected.** `WAITAOF`: Redis 7.0 lacks it, and Valkey 9.1 [answers before the fsync](../feature-store.md). `aof_base_size`: it says nothing certain about a file that
 was disabled and enabled again. Waiting for every rewrite would stop a large store's writes regularly. Waiting out `everysec` would add over a second
 to each write, and rest on the server's timers.
 

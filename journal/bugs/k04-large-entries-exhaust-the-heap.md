@@ -7,7 +7,7 @@
 
 **Fix.** A batch is applied entity by entity. Past 32 MiB, the results are discarded until the batch is known to be valid, and are then
 computed again and written in parts. No result changes, so old entries replay in bounded memory too. Reads may see such a part, which is
-committed. Checkpoints and scans wait for the whole entry. With [rule version 2](rule-versions.md), an entry also stops expiring entities at 32 MiB.
+committed. Checkpoints and scans wait for the whole entry. With [rule version 2](../rule-versions.md), an entry also stops expiring entities at 32 MiB.
 
 Fetches had the same mistake: each could hold 256 MiB, and 24 clients that read 900 such rows ended a node. A fetch that passes 8 MiB now
 starts again on one of two threads, with the limit of a frame, 128 MiB.

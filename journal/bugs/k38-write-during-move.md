@@ -6,7 +6,7 @@ restart got 200, and the new store lacked it.
 **Cause.** Only the runbook stopped the writers.
 
 **Fix.** `features copy` fences its source before it reads it, and lifts the fence if it fails. The fence is in the store, and is checked atomically with each
-change: triggers in SQLite, a key in Valkey, and a log entry of [rule version 2](rule-versions.md) in the replicated store. Writers of earlier
+change: triggers in SQLite, a key in Valkey, and a log entry of [rule version 2](../rule-versions.md) in the replicated store. Writers of earlier
 releases are stopped by the triggers, by the log, by 0.1's per-slot fence keys in a Cluster, and on a standalone server by a replica count that they
 cannot reach. That count does not outlast the epoch, and a `rebuildable` store has none.
 

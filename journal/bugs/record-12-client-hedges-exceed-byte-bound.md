@@ -11,7 +11,7 @@ its round trip.
 **Fix.** For [large requests](k271-client-stops-hiding-slow-root.md), that budget counts the requests' bytes, starts empty, and its savings decay with a time constant of 10 s. A connection has stalled
 once a health check is unanswered for twice its lowest round trip. The same run then gave 1.005, with 31 hedges denied.
 
-**The bound's other exceptions remain.** No scheme with hedges can bound every window ([byte-bound.md](byte-bound.md)), and the limit of 1
+**The bound's other exceptions remain.** No scheme with hedges can bound every window ([byte-bound.md](../byte-bound.md)), and the limit of 1
 KB is the brief's own. A root's start and the benchmark's warm-up are still left out; that was not revisited. The retries of incomplete
 responses and the hedges of stalled connections follow a fault, and still count requests.
 

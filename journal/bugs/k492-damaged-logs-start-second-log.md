@@ -5,7 +5,7 @@ before any snapshot. The shard was healthy and empty, and a listener deleted the
 
 **Cause.** Ratis truncates a damaged log, and an original disk could start one.
 
-**Fix.** A node starts a log only between [`admin create-store`](explicit-creation.md) and the first commit that it sees.
+**Fix.** A node starts a log only between [`admin create-store`](../explicit-creation.md) and the first commit that it sees.
 
 **Rejected.** Refusing a disk whose term is above 0 would stop a new shard that is interrupted in its first election, which takes
 one fault instead of three.

@@ -5,7 +5,7 @@ the write. The post was scored again. On Valkey, a race between two roots did th
 
 **Cause.** The deletion removed every group, but its tombstone had the commit time, which can precede the removed events.
 
-**Fix.** With [rule version 2](rule-versions.md), that tombstone lies a millisecond after the latest write or update that it removes, if the
+**Fix.** With [rule version 2](../rule-versions.md), that tombstone lies a millisecond after the latest write or update that it removes, if the
 commit is not later. Equal times apply, so the maximum alone would not do.
 
 **Test.** `ChangeRuleTest.deletionWithoutATimeFollowsEveryEventThatItRemoves`.

@@ -9,7 +9,7 @@ writer omitted it. After `admin restore`, the restored model scored 0 for it, as
 **Fix.** Such a row gets its own layout, which defines the group's retired features as nullable, and the omitted ones are null. The first version had a layout for each set of
 omitted features, and caused K128 and K130 to K133. Every release already
 treats a feature that a row defines differently as absent, so old roots list the candidate as `GROUP_NOT_WRITTEN` too, and no stored format
-changes. From [rule version 2](rule-versions.md) on, updates, held updates and event times treat all forms of a group as one group.
+changes. From [rule version 2](../rule-versions.md) on, updates, held updates and event times treat all forms of a group as one group.
 
 Other options:
 

@@ -6,7 +6,7 @@ hid it by delivering every event twice.
 
 **Cause.** An update without its group was dropped, and a deletion removed the values of newer updates.
 
-**Fix.** With [rule version 2](rule-versions.md), `HeldUpdates` keeps such an update in the entity's metadata until 7 days after its event
+**Fix.** With [rule version 2](../rule-versions.md), `HeldUpdates` keeps such an update in the entity's metadata until 7 days after its event
 time, and a write applies those that it precedes. Deletions and expiries turn newer updates back into held ones. Only the newest value of a
 feature is kept. The update is still reported as `NOTHING_TO_UPDATE`, which is true when it is answered, and which old clients can decode.
 

@@ -13,5 +13,5 @@ An entity could grow to 256 MiB, while a node sends at most 128 MiB at once. So 
 
 **Test.** `FeatureStoreContract.importAndScanTakeAnEntityThatIsLargerThanAnyWrite` and `ChangeRuleTest.entityCannotGrowPastItsLimit`.
 
-**Cost.** A new kind of change in [rule version 2](rule-versions.md), and the new limit. An existing entity above 126 MiB can be restored
+**Cost.** A new kind of change in [rule version 2](../rule-versions.md), and the new limit. An existing entity above 126 MiB can be restored
 only into SQLite or Valkey, and the replicated store refuses it by its ID.

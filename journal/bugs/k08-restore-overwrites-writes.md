@@ -5,7 +5,7 @@ the restore printed "Restored and verified", and the backup's rows were scored.
 
 **Cause.** An import replaced any entity. The target then equalled the source, so the verification passed.
 
-**Fix.** With [rule version 2](rule-versions.md), an import applies only where the store has nothing, not even a tombstone. Otherwise the
+**Fix.** With [rule version 2](../rule-versions.md), an import applies only where the store has nothing, not even a tombstone. Otherwise the
 entity is kept, and the restore or copy fails with its ID. Merging the two was rejected: a change without an event time cannot be ordered
 against a backup, and a skipped update would be missing from the result.
 

@@ -3,7 +3,7 @@
 **Found.** An independent tester (a model) of the fix of [K34](k34-placeholder-zeros-scored.md) ran a new root against a store node of 729a25e9. A write
 without a retired feature erased a newer update, and later updates of that row were skipped.
 
-**Cause.** Such a row has its own layout, and [rule version 1](rule-versions.md) takes that for another group. Writers used it whatever the shard's version.
+**Cause.** Such a row has its own layout, and [rule version 1](../rule-versions.md) takes that for another group. Writers used it whatever the shard's version.
 
 **Fix.** Before its first such row, a writer commits an empty batch and asks that replica whether the shard has version 2. Until it has, the writer withholds
 those rows, and their calls fail with `UNAVAILABLE`. The check is in the client because an old node cannot refuse anything.

@@ -6,7 +6,7 @@ under faults. While store nodes restarted after a power loss, a root refused ove
 **Cause.** The latency of failed fetches counted as the store's queue. An outage fails them after varying times, which can look like a queue
 that grows.
 
-**Fix.** Only answered fetches count. The fix and its test come from [work that did not land](unlanded/README.md).
+**Fix.** Only answered fetches count. The fix and its test come from [work that did not land](../unlanded/README.md).
 
 **Test.** `FailedFetchAdmissionTest.fetchesThatFailEverLaterCauseNoRefusal`.
 

@@ -5,7 +5,7 @@ failed with 413, which clients do not retry.
 
 **Cause.** The rule threw, which failed the whole group commit, and `WriteQueue` gave that failure to every queued call too.
 
-**Fix.** With [rule version 2](rule-versions.md), `TOO_LARGE` is the outcome of that one change, and fails only its call. The client repeats
+**Fix.** With [rule version 2](../rule-versions.md), `TOO_LARGE` is the outcome of that one change, and fails only its call. The client repeats
 the change on the stored row to report the size. `WriteQueue` fails its queued calls only after `UNAVAILABLE`.
 
 **Rejected.** Repeating each call of a failed commit alone would apply some changes twice, since Valkey and the replicated store commit in parts.

@@ -5,7 +5,7 @@ unknown candidate as `ENTITY_NOT_FOUND` where other roots used the group's cold-
 
 **Cause.** Leaves announced only feature definitions.
 
-**Fix.** The root [reads the catalog through its leaves](catalog-relay.md).
+**Fix.** The root [reads the catalog through its leaves](../catalog-relay.md).
 
 **Test.** `FaultScenarioTest.rootWithoutRegistryGetsTheCatalogFromAnyLeafThatHasIt`.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three runs on [separate machines](quarter-with-batches.md#second-cluster) had a few rows of 4 to 28 s in complete responses, without any fault. The bound is 2 s then. A root let a changed
+Three runs on [separate machines](../quarter-with-batches.md#second-cluster) had a few rows of 4 to 28 s in complete responses, without any fault. The bound is 2 s then. A root let a changed
 cached row stand in whenever its fetch missed the request's timeout, and busy hosts cause that many times a minute. With resident rows, a candidate's cached copy is refreshed so rarely that it is usually old.
 
 ## Options

@@ -8,7 +8,7 @@
 C2 leaves out the branches that it did not take, so the first real request sent the cache, the projection and the encoders back to the interpreter.
 
 **Fix.** A root's C2 now compiles every branch (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). A more realistic warm-up would miss some other branch.
-Rehearsing on the real leaves would put synthetic requests into the metrics and the canary verdicts. [root-cache.md](root-cache.md) saw no gain from the first option alone, in one run.
+Rehearsing on the real leaves would put synthetic requests into the metrics and the canary verdicts. [root-cache.md](../root-cache.md) saw no gain from the first option alone, in one run.
 
 | The tester's script, on four cores | Lost, of about 3,620 per run | First request after a restart, ms |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # `rollout run` never rolled back a small canary that scored nothing
 
-**Found in** [the verdict's own journal](canary-verdict.md), by a model that read the project's records.
+**Found in** [the verdict's own journal](../canary-verdict.md), by a model that read the project's records.
 
 **Cause.** Under 5 users there is no verdict. The step timed out after 30 minutes and left the canary running, with those users unscored.
 

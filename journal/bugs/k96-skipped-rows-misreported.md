@@ -5,7 +5,7 @@ listed. Also, after a group had expired, a different write with the same event t
 
 **Cause.** The outcome counted groups, not values. And an expiry advances the group's event time by 1 ms, so that a redelivery does not restore it.
 
-**Fix.** With [rule version 2](rule-versions.md), the first write is `STALE_EVENT` unless it changes the expiry time, of which roots must hear.
+**Fix.** With [rule version 2](../rule-versions.md), the first write is `STALE_EVENT` unless it changes the expiry time, of which roots must hear.
 Its event time still counts against older deletions. For the second, a write with an event time and a TTL stores a hash of its values and TTL.
 After the expiry, only a write with that hash is skipped.
 

@@ -6,7 +6,7 @@ restored the post, a deletion and an update were `STALE_EVENT`. So was a new wri
 **Cause.** An expiry added 1 ms to the group's write time, to stop redeliveries. Deletions and updates took that for an event. A deletion also
 dropped the [fingerprints](k154-replay-restores-expired-group.md) of the writes with its own time.
 
-**Fix.** With [rule version 3](rule-versions.md), `ExpiredWrites` restores the real time when it decodes an entity, and only writes see that it has expired. The stored time keeps the
+**Fix.** With [rule version 3](../rule-versions.md), `ExpiredWrites` restores the real time when it decodes an entity, and only writes see that it has expired. The stored time keeps the
 extra millisecond, for processes of earlier releases. A deletion keeps the times and fingerprints that equal its own time.
 
 **Tests.** `ChangeRuleTest.eventsWithTheTimeOfAnExpiredWriteApplyToALaterWriteWithoutATime`, `deletionWithTheTimeOfAnExpiredWriteBlocksNoOtherWrite`

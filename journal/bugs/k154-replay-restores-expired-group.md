@@ -15,7 +15,7 @@
 
 The hash has the TTL that the root resolved, so a redelivery after a change of the catalog's default counted as a new write.
 
-**Fix.** A write now says whether its TTL is a default, in a trailing byte that earlier releases ignore. With [rule version 3](rule-versions.md), the record also has a hash of the values
+**Fix.** A write now says whether its TTL is a default, in a trailing byte that earlier releases ignore. With [rule version 3](../rule-versions.md), the record also has a hash of the values
 alone for such a write. If a recorded write has no such mark, every write with its event time and a default TTL counts as a redelivery.
 
 **Rejected.** Leaving the TTL out of the hash would skip a client's deliberate second write with another `ttl_s`, and roots of the earlier release that

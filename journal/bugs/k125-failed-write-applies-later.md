@@ -14,7 +14,7 @@ longer fails a call while its changes for other shards are pending.
 
 **Test.** `FailedWriteTest` delivers the batches of a failed call after a later write.
 
-**Cost.** Batches have a format version 2, which a client sends only once the shard has [rule version 2](rule-versions.md). The deadline binds only
+**Cost.** Batches have a format version 2, which a client sends only once the shard has [rule version 2](../rule-versions.md). The deadline binds only
 a call that the root has failed: if the client stops waiting first, the root may still run it.
 
 ## Two leads of the same tester

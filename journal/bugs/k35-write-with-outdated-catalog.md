@@ -5,7 +5,7 @@ the acknowledged row expired. It also accepted a write without a feature whose r
 
 **Cause.** A write used the catalog whatever its age. Default TTLs and retirements are the parts of a catalog that change.
 
-**Fix.** The root [reads the catalog through its leaves](catalog-relay.md). If nothing has confirmed the catalog for 10 s, a write that
+**Fix.** The root [reads the catalog through its leaves](../catalog-relay.md). If nothing has confirmed the catalog for 10 s, a write that
 would take a default TTL gets `UNAVAILABLE`. An omitted feature is [stored as absent](k34-placeholder-zeros-scored.md), so an outdated list
 of retired features invents no value.
 

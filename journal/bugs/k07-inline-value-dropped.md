@@ -9,7 +9,7 @@ only for `context` and `pair` features. A stored feature has another value.
 
 **Fix.** No value is ignored. While the registry is unreachable, an unknown name gets `UNAVAILABLE`, since it may be a new feature that
 another root knows. By itself that would refuse every request that carries a new feature, so the root also [reads the catalog through its
-leaves](catalog-relay.md).
+leaves](../catalog-relay.md).
 
 Keeping the ignored names in the query, and failing only if a selected signature has one, was considered. It cannot notice a misspelled
 name.

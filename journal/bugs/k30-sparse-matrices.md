@@ -49,7 +49,7 @@ none, gained the option `zeros`. The rows of the two hinge fixtures fit both rea
 The record also doubted the test of letter case and order that accepted such lists. It was unsound: with character offsets, the
 unsorted list `crêpeA`, `saladC`, `paellaB` reads as `crêpe`, `Asalad`, `Cpaella`, and was accepted. The heuristic and its
 `XgboostStringListsTest` are deleted, so every non-ASCII list needs `--verify` or `--intact-categories`. The heuristic had accepted 5 of the
-25 lists in [ambiguous-inputs.md](ambiguous-inputs.md). Test: `StringCategoriesTest.refusesListWhoseOffsetsCountCharacters`.
+25 lists in [ambiguous-inputs.md](../ambiguous-inputs.md). Test: `StringCategoriesTest.refusesListWhoseOffsetsCountCharacters`.
 
 ## Still open
 

@@ -5,7 +5,7 @@ whose backup had 0 of 1,000 rows, while the new voter kept running with the rows
 
 **Cause.** A store was created once every initial voter was empty.
 
-**Fix.** [Only a command creates a store](explicit-creation.md), and the registry [refuses a second one](store-identity.md).
+**Fix.** [Only a command creates a store](../explicit-creation.md), and the registry [refuses a second one](../store-identity.md).
 
 **What failed.** At first a new voter named itself in its polls, and no store was created while most initial voters of a shard had heard one in the last 10 s.
 That missed a voter that was down, cut off, or started later, and it delayed every creation by 2 s.
