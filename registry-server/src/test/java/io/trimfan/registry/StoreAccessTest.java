@@ -12,10 +12,12 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.StoreIdentity;
+import io.trimfan.core.deployment.StoreMove;
 import io.trimfan.registry.admin.StoreRecordAdmin;
 import io.trimfan.registry.storage.StoreRecord;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -46,7 +48,7 @@ class StoreAccessTest {
         waitForAccess(source, DENIED);
         assertThat(admin.recordCopy("source", "third")).isFalse();
         admin.forgetCopy("source");
-        assertThat(admin.findRecord()).contains(new StoreRecord("copy", null));
+        assertThat(admin.findRecord()).contains(StoreRecord.of("copy"));
     }
 
     @Test
@@ -116,6 +118,45 @@ class StoreAccessTest {
         }
 
         waitForAccess(moving, READ_WRITE);
+    }
+
+    @Test
+    void registryOutageDoesNotEndAccessDuringAnOnlineMove() throws IOException {
+        admin.recordPendingMove("source", "target", "trimfan://target", true);
+        StoreIdentity source = client.watchStoreIdentity(() -> "source");
+        waitForAccess(source, READ_WRITE);
+
+        REGISTRY.stopServer();
+        try {
+            await().until(() -> !client.getSession().isResponsive());
+            assertThat(source.getAccess()).isEqualTo(READ_WRITE);
+            source.recordSwitch("target");
+            assertThat(source.getAccess()).isEqualTo(READ_WRITE);
+            assertThat(source.hasSameRows("source")).isTrue();
+        } finally {
+            REGISTRY.startServer();
+        }
+    }
+
+    @Test
+    void nodeThatStartsOnAStoreOfAMoveServesOnlyTheCurrentOne() {
+        admin.recordPendingMove("first", "second", "trimfan://second", true);
+        StoreIdentity early = client.watchStoreIdentity(() -> "second");
+        waitForAccess(early, DENIED);
+        assertThatThrownBy(() -> admin.recordPendingMove("first", "third", "trimfan://third", false))
+                .hasMessageContaining("has not ended");
+
+        admin.recordFinishedMove("first", "second", "trimfan://second", List.of(1L));
+        waitForAccess(early, READ_WRITE);
+        admin.recordFinishedMove("second", "third", "trimfan://third", List.of(2L));
+        admin.switchStore("third");
+
+        StoreIdentity late = client.watchStoreIdentity(() -> "first");
+        waitForAccess(late, StoreAccess.MOVED);
+        assertThat(late.getRoute().lastMove())
+                .isEqualTo(new StoreMove(List.of("first", "second"), "third", "trimfan://third", true, List.of(2L)));
+        late.recordSwitch("third");
+        assertThat(late.getAccess()).isEqualTo(READ_WRITE);
     }
 
     @Test

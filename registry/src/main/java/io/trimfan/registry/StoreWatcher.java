@@ -1,11 +1,17 @@
 package io.trimfan.registry;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.StoreIdentity;
+import io.trimfan.core.deployment.StoreMove;
+import io.trimfan.core.deployment.StoreRoute;
 import io.trimfan.registry.storage.RecordReader;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.StoreRecord;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.apache.zookeeper.Watcher;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +22,10 @@ import org.slf4j.LoggerFactory;
 final class StoreWatcher implements StoreIdentity, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreWatcher.class);
 
-    /** {@code move} is the record while that names a copy. */
-    private record Verdict(StoreAccess access, @Nullable StoreRecord move) {}
+    private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(5);
+
+    /** {@code copy} is the record while that names a copy. */
+    private record Verdict(StoreAccess access, @Nullable StoreRecord copy) {}
 
     private final RegistrySession session;
     private final Supplier<String> storeIdReader;
@@ -31,6 +39,17 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
 
     private volatile String storeId = "";
 
+    private final CountDownLatch firstRead = new CountDownLatch(1);
+    private volatile StoreRoute route = StoreRoute.NONE;
+    private volatile Runnable routeListener = () -> {};
+
+    @GuardedBy("this")
+    private @Nullable StoreRecord appliedRecord;
+
+    private volatile boolean hasSwitched;
+
+    private final Object idLock = new Object();
+
     /** Only the task's thread accesses it. */
     private @Nullable StoreRecord comparedRecord;
 
@@ -42,11 +61,11 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
         idTask.requestRun();
     }
 
-    /** A move can end at any time in favor of either store, so a node that would not hear of that serves neither. */
+    /** A copy can replace its source at any time, so a node that would not hear of that serves neither. The source of an online move tells its readers itself. */
     @Override
     public StoreAccess getAccess() {
         Verdict current = verdict;
-        return current.move != null && current.access.allowsReads() && !session.isResponsive()
+        return current.copy != null && current.access.allowsReads() && !session.isResponsive()
                 ? StoreAccess.UNKNOWN
                 : current.access;
     }
@@ -58,16 +77,56 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
 
     @Override
     public boolean hasSameRows(String otherId) {
-        StoreRecord move = verdict.move;
-        return StoreIdentity.super.hasSameRows(otherId)
-                || (move != null
-                        && move.selectAccess(otherId).allowsReads()
-                        && getAccess().allowsReads());
+        if (StoreIdentity.super.hasSameRows(otherId)) {
+            return true;
+        }
+        StoreRecord copy = verdict.copy;
+        StoreRoute moves = route;
+        // A move's source and target prove rows only while they have every acknowledged write.
+        return getAccess().allowsReads()
+                && ((copy != null && copy.selectAccess(otherId).allowsReads())
+                        || includesStore(moves.lastMove(), otherId)
+                        || includesStore(moves.pendingMove(), otherId));
     }
 
-    /** Synchronized, so that an ID from before a recording does not overwrite the recorded one. */
-    private synchronized void readStoreId() {
-        storeId = storeIdReader.get();
+    private static boolean includesStore(@Nullable StoreMove move, String storeId) {
+        return move != null && move.includesStore(storeId);
+    }
+
+    @Override
+    public StoreRoute getRoute() {
+        return route;
+    }
+
+    @Override
+    public StoreRoute awaitRoute() {
+        var _ = Uninterruptibles.awaitUninterruptibly(firstRead, FIRST_READ_TIMEOUT);
+        return route;
+    }
+
+    @Override
+    public void setRouteListener(Runnable listener) {
+        routeListener = listener;
+    }
+
+    @Override
+    public synchronized void recordSwitch(String newStoreId) {
+        storeId = newStoreId;
+        hasSwitched = true;
+        if (appliedRecord != null) {
+            applyRecord(appliedRecord);
+        }
+    }
+
+    /** Holds {@link #idLock}, so that an ID from before a recording does not overwrite the recorded one. */
+    private void readStoreId() {
+        synchronized (idLock) {
+            // After a switch, the reader's store is closed.
+            String openedStoreId = hasSwitched ? storeId : storeIdReader.get();
+            synchronized (this) {
+                storeId = hasSwitched ? storeId : openedStoreId;
+            }
+        }
     }
 
     private void refreshVerdict() {
@@ -75,6 +134,9 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
             znodes.syncWithLeader();
             return Optional.ofNullable(new RecordReader(znodes.withWatcher(watcher)).findStoreRecord());
         });
+        record.ifPresent(value -> route = value.toRoute());
+        firstRead.countDown();
+        routeListener.run();
         if (record.isPresent()) {
             compareRecord(record.get());
         } else if (comparedRecord == null) {
@@ -89,7 +151,7 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
         }
         // The store may be down, so the last known ID decides until the current one is read.
         if (!storeId.isEmpty()) {
-            applyRecord(record, storeId);
+            applyRecord(record);
         }
         try {
             readStoreId();
@@ -99,9 +161,9 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
             }
             throw e;
         }
-        applyRecord(record, storeId);
+        applyRecord(record);
         comparedRecord = record;
-        if (verdict.access != StoreAccess.READ_WRITE) {
+        if (verdict.access != StoreAccess.READ_WRITE && verdict.access != StoreAccess.MOVED) {
             LOGGER.warn(
                     "This node has opened the store {}, and the cluster's is {}: {}",
                     storeId,
@@ -110,8 +172,15 @@ final class StoreWatcher implements StoreIdentity, AutoCloseable {
         }
     }
 
-    private void applyRecord(StoreRecord record, String openedStoreId) {
-        verdict = new Verdict(record.selectAccess(openedStoreId), record.copyId() == null ? null : record);
+    private synchronized void applyRecord(StoreRecord record) {
+        appliedRecord = record;
+        StoreAccess access = record.selectAccess(storeId);
+        // A node learns of a move's end from the source and from the registry, in either order, and serves in between.
+        boolean isSwitching = (access == StoreAccess.MOVED && verdict.access == StoreAccess.READ_WRITE)
+                || (hasSwitched
+                        && record.pendingMove() != null
+                        && record.pendingMove().targetId().equals(storeId));
+        verdict = new Verdict(isSwitching ? StoreAccess.READ_WRITE : access, record.copyId() == null ? null : record);
     }
 
     @Override

@@ -2,6 +2,9 @@ package io.trimfan.storeserver;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
@@ -11,6 +14,7 @@ import io.trimfan.storeserver.state.SenderProbe;
 import io.trimfan.storeserver.state.ShardReader;
 import io.trimfan.storeserver.state.ShardReplica;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -101,6 +105,16 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
+    public List<EntityChange> readEntities(List<EntityKey> keys, int maxBytes) {
+        return readWithProof((reader, _) -> reader.readEntities(keys, maxBytes));
+    }
+
+    @Override
+    public MoveMark readMoveMark() {
+        return readWithProof((reader, _) -> reader.getMoveMark());
+    }
+
+    @Override
     public ChangePage readChanges(long afterIndex, int maxEntityCount) {
         return readWithProof((reader, proof) -> reader.readChanges(afterIndex, maxEntityCount, proof));
     }
@@ -158,7 +172,7 @@ final class LocalReplica implements ShardReplica {
                         }
                         try (ShardReader reader = replica.openReader()) {
                             if (!isImporter) {
-                                reader.checkImportFinished();
+                                reader.checkReadable();
                             }
                             return reader.openScan(scanPermits::release);
                         }

@@ -74,7 +74,7 @@ public final class StoreNode implements AutoCloseable {
                     options.host(),
                     self.adminPort(),
                     registry,
-                    () -> getReplica().getStatus().readable());
+                    () -> getReplica().getStatus().passesReadiness());
             resources.register(admin::close);
             admin.addEndpoint(
                     "/status", _ -> new String(Json.toBytes(getReplica().getStatus()), StandardCharsets.UTF_8));

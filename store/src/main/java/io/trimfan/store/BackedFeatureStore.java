@@ -14,6 +14,7 @@ import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.StoreIdentity;
+import io.trimfan.core.deployment.StoreMove;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.Row;
@@ -30,8 +31,9 @@ import io.trimfan.store.backend.StoreBackend.Commit;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.feed.ChangeListener;
-import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.feed.FeedSubscription;
 import io.trimfan.store.feed.GatedListener;
+import io.trimfan.store.move.MovingBackend;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,7 +43,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +58,44 @@ final class BackedFeatureStore implements FeatureStore {
      * rewind it: two writes of one entity share a revision with probability 2^-63.
      */
     private final SecureRandom random = new SecureRandom();
-    private final StoreBackend backend;
+    private final MovingBackend backend;
     private final StoreIdentity identity;
     private final LayoutCache layouts;
-    private final List<FeedThread> feeds = new CopyOnWriteArrayList<>();
+    private final List<FeedSubscription> feeds = new CopyOnWriteArrayList<>();
     private final ChangeWriter writer;
 
-    BackedFeatureStore(StoreBackend backend, StoreIdentity identity) {
+    static FeatureStore open(
+            String uri,
+            Function<String, StoreBackend> opener,
+            Function<Supplier<String>, StoreIdentity> identityWatcher) {
+        CompletableFuture<StoreBackend> opened = new CompletableFuture<>();
+        StoreIdentity identity =
+                identityWatcher.apply(() -> StoreFutures.awaitResult(opened).fetchStoreId());
+        try {
+            opened.complete(openFirstStore(uri, opener, identity));
+        } catch (RuntimeException e) {
+            opened.completeExceptionally(e);
+            throw e;
+        }
+        return new BackedFeatureStore(new MovingBackend(opened.resultNow(), identity, opener), identity);
+    }
+
+    /** The process may still be configured with a move's source, which has been shut down. */
+    private static StoreBackend openFirstStore(
+            String uri, Function<String, StoreBackend> opener, StoreIdentity identity) {
+        try {
+            return opener.apply(uri);
+        } catch (TrimfanException e) {
+            StoreMove lastMove =
+                    e.getCode() == Code.UNAVAILABLE ? identity.awaitRoute().lastMove() : null;
+            if (lastMove == null || lastMove.targetUri().equals(uri)) {
+                throw e;
+            }
+            return opener.apply(lastMove.targetUri());
+        }
+    }
+
+    private BackedFeatureStore(MovingBackend backend, StoreIdentity identity) {
         this.identity = identity;
         this.backend = backend;
         layouts = new LayoutCache(backend);
@@ -74,7 +109,17 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public StoreAccess getAccess() {
-        return identity.getAccess();
+        return backend.isStranded() ? StoreAccess.MOVED : identity.getAccess();
+    }
+
+    @Override
+    public @Nullable String findStandbyStoreId() {
+        return backend.findStandbyId();
+    }
+
+    @Override
+    public void leaveStore(String movedId) {
+        backend.leaveStore(movedId);
     }
 
     @Override
@@ -162,7 +207,7 @@ final class BackedFeatureStore implements FeatureStore {
     public CompletableFuture<?> importEntities(List<GroupLayout> rowLayouts, List<EntityChange> imports) {
         Map<Long, GroupLayout> layoutsById = Maps.uniqueIndex(Set.copyOf(rowLayouts), GroupLayout::getId);
         return awaitSync(startOperation(() -> writer.submitChanges(imports.stream()
-                        .map(change -> RowChange.ofImport(change, layoutsById))
+                        .map(change -> RowChange.ofImport(change, layoutsById::get))
                         .toList())))
                 .thenAccept(commit -> checkImports(imports, commit.outcomes()));
     }
@@ -293,7 +338,7 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public boolean subscribe(ChangeListener listener) {
-        FeedThread feed =
+        FeedSubscription feed =
                 backend.startFeed(new GatedListener(listener, () -> getAccess().allowsReads()));
         return feed != null && feeds.add(feed);
     }
@@ -321,7 +366,7 @@ final class BackedFeatureStore implements FeatureStore {
 
     @Override
     public void close() {
-        feeds.forEach(FeedThread::close);
+        feeds.forEach(FeedSubscription::close);
         writer.close();
         backend.close();
     }

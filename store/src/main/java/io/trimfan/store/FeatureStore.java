@@ -19,11 +19,8 @@ import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.backend.WriteFence;
 import io.trimfan.store.feed.ChangeListener;
-import io.trimfan.store.replicated.ReplicatedBackend;
 import io.trimfan.store.replicated.ReplicatedUri;
-import io.trimfan.store.sqlite.SqliteBackend;
 import io.trimfan.store.valkey.ClusterConnection;
-import io.trimfan.store.valkey.ValkeyBackend;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,7 +53,7 @@ public interface FeatureStore extends AutoCloseable {
 
     /**
      * Opens a store whose rows a node will serve. While its {@link #getAccess access} forbids them, fetches and writes fail, and
-     * the change feed sends no proof.
+     * the change feed sends no proof. It follows the online moves that the watcher knows of, also if the store at {@code uri} is gone.
      *
      * @param zone reads prefer the replicas in this zone, if it is not null
      * @param identityWatcher receives {@link #fetchStoreId}; normally {@code RegistryClient::watchStoreIdentity}
@@ -66,13 +63,13 @@ public interface FeatureStore extends AutoCloseable {
             Credentials credentials,
             @Nullable String zone,
             Function<Supplier<String>, StoreIdentity> identityWatcher) {
-        StoreBackend backend = openBackend(uri, credentials, zone);
-        return new BackedFeatureStore(backend, identityWatcher.apply(backend::fetchStoreId));
+        return BackedFeatureStore.open(
+                uri, other -> StoreBackends.openBackend(other, credentials, zone), identityWatcher);
     }
 
     /** Returns the {@link #fetchStoreId ID} of the store at {@code uri}, which from then on does not depend on the URI. */
     static String assignStoreId(String uri, Credentials credentials) {
-        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials, null)) {
+        try (StoreBackend backend = StoreBackends.openBackend(StoreUri.checkExists(uri), credentials, null)) {
             backend.saveStoreId();
             return backend.fetchStoreId();
         }
@@ -97,19 +94,9 @@ public interface FeatureStore extends AutoCloseable {
                 }
             }
         }
-        try (StoreBackend backend = openBackend(StoreUri.checkExists(uri), credentials, null)) {
+        try (StoreBackend backend = StoreBackends.openBackend(StoreUri.checkExists(uri), credentials, null)) {
             return backend.setFenced(fenced, ownerId);
         }
-    }
-
-    private static StoreBackend openBackend(String uri, Credentials credentials, @Nullable String zone) {
-        if (uri.startsWith(ReplicatedUri.PREFIX)) {
-            return ReplicatedBackend.open(ReplicatedUri.parse(uri), credentials, zone);
-        }
-        return switch (StoreUri.parse(uri)) {
-            case StoreUri.Sqlite sqlite -> SqliteBackend.open(sqlite.file());
-            case StoreUri.Valkey valkey -> ValkeyBackend.open(valkey);
-        };
     }
 
     /**
@@ -117,6 +104,13 @@ public interface FeatureStore extends AutoCloseable {
      * that is emptied or restored in place keeps it.
      */
     String fetchStoreId();
+
+    /** Returns the ID of a pending move's target, if this instance has connected to it. Never blocks. */
+    @Nullable
+    String findStandbyStoreId();
+
+    /** Blocks until this instance has left the store {@code movedId}, which the registry records as moved. */
+    void leaveStore(String movedId);
 
     /** Never blocks. A node must not answer from cached rows unless this allows reads. */
     StoreAccess getAccess();

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code trimfan features}. */
 @Command(
         name = "features",
-        description = "Load, print, delete, back up and copy rows of the feature store.",
+        description = "Load, print, delete, back up, copy and move rows of the feature store.",
         footer = "  consume  Apply the changes in Kafka topics. See 'trimfan features consume --help'.",
         subcommands = {
             LoadCommand.class,
@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             DeleteCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            CopyCommand.class
+            CopyCommand.class,
+            MoveCommand.class
         })
 public final class FeaturesCommand {}

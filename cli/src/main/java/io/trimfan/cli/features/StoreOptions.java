@@ -36,11 +36,11 @@ final class StoreOptions {
     }
 
     FeatureStore openExistingStore() {
-        return FeatureStore.open(StoreUri.checkExists(store.getUri()), store.loadCredentials());
+        return store.getCluster().openStore(StoreUri.checkExists(store.getUri()), store.loadCredentials());
     }
 
     FeatureStore openStore() {
-        return FeatureStore.open(store.getUri(), store.loadCredentials());
+        return store.getCluster().openStore(store.getUri(), store.loadCredentials());
     }
 
     /** Returns a deployed model whose stable or canary version reads any of {@code groupNames} from the selected store. */

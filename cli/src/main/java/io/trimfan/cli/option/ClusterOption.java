@@ -4,6 +4,8 @@ import com.google.common.io.Closer;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreIdentity;
+import io.trimfan.core.deployment.StoreRoute;
 import io.trimfan.launcher.ClusterFile;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
@@ -96,6 +98,31 @@ public final class ClusterOption {
         }
     }
 
+    /** Blocks. The cluster's own store follows an online move, for which it reads the registry only once the source has refused it or is gone. */
+    public FeatureStore openStore(String storeUri, Credentials credentials) {
+        if (!isClusterStore(storeUri)) {
+            return FeatureStore.open(storeUri, credentials);
+        }
+        return FeatureStore.open(storeUri, credentials, null, _ -> new StoreIdentity() {
+            @Override
+            public StoreAccess getAccess() {
+                return StoreAccess.READ_WRITE;
+            }
+
+            @Override
+            public StoreRoute awaitRoute() {
+                try (RegistryClient client = connectRegistry()) {
+                    return new StoreRecordAdmin(client)
+                            .findRecord()
+                            .map(StoreRecord::toRoute)
+                            .orElse(StoreRoute.NONE);
+                } catch (TrimfanException _) {
+                    return StoreRoute.NONE;
+                }
+            }
+        });
+    }
+
     /** Whether {@code storeUri} names the store of the selected cluster's {@code cluster.yaml}. */
     public boolean isClusterStore(String storeUri) {
         return file != null
@@ -126,8 +153,12 @@ public final class ClusterOption {
             }
             return;
         }
-        StoreAccess access =
-                record.map(value -> value.selectAccess(store.fetchStoreId())).orElse(StoreAccess.READ_WRITE);
+        String openedId = store.fetchStoreId();
+        StoreAccess access = record.map(value -> value.selectAccess(openedId)).orElse(StoreAccess.READ_WRITE);
+        if (access == StoreAccess.MOVED && isClusterStore(storeUri)) {
+            store.leaveStore(openedId);
+            return;
+        }
         if (access == StoreAccess.READ_ONLY) {
             throw access.createRefusal();
         }

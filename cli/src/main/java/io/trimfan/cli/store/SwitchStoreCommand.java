@@ -83,7 +83,9 @@ public final class SwitchStoreCommand implements Runnable {
     private void checkReadyRoot(List<RootRecord> roots, String storeId) {
         RootResponses<OpenedStore> responses =
                 RootResponses.fetchDocuments(roots, cluster.loadCredentials(), OpenedStore.PATH, OpenedStore.class);
-        if (roots.isEmpty() || responses.documents().contains(new OpenedStore(storeId, true))) {
+        if (roots.isEmpty()
+                || responses.documents().stream()
+                        .anyMatch(root -> root.ready() && root.storeId().equals(storeId))) {
             return;
         }
         Stream<String> states = responses.documents().stream()

@@ -15,7 +15,7 @@ import java.util.UUID;
  * Changes that one writer sends to one shard. The shard applies a writer's batches at most once each and in order of
  * {@code sequence}, so a batch can be sent again through any replica.
  *
- * @param writerId random, and never used again by another writer
+ * @param writerId random, and never used again by another writer. Its high half is the ID of the writer's client, which a {@link MoveMark} may name.
  * @param sequence counts the writer's batches to this shard from 0
  * @param firstPendingSequence the lowest sequence whose outcome the writer still awaits. The shard forgets the outcomes
  *     of earlier batches, and never applies them afterwards.

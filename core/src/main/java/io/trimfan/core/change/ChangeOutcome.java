@@ -21,7 +21,9 @@ public enum ChangeOutcome {
     /** A group or the entity would exceed its size limit. This fails the call that made the change, and no other. */
     TOO_LARGE,
     /** The client withheld the change, because the shard's rule is too old for it. This too fails only its own call. */
-    OLD_RULE_VERSION;
+    OLD_RULE_VERSION,
+    /** The store has {@linkplain MoveMark moved}, and did not apply the change. Its client sends it to the target, so no caller sees this. */
+    MOVED;
 
     static ChangeOutcome ofApplied(boolean existed) {
         return existed ? APPLIED_TO_EXISTING : APPLIED_TO_ABSENT;
@@ -37,7 +39,8 @@ public enum ChangeOutcome {
                     EVENT_TOO_OLD,
                     MALFORMED_ENTITY,
                     TOO_LARGE,
-                    OLD_RULE_VERSION -> true;
+                    OLD_RULE_VERSION,
+                    MOVED -> true;
         };
     }
 }

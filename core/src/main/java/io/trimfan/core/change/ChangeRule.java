@@ -71,12 +71,13 @@ public final class ChangeRule {
         StoredEntity content = change.content();
         boolean insertion =
                 change.kind() == EntityChange.Kind.WRITE && previous.isAbsent() && content.metadata().length == 0;
-        if (insertion || change.kind() == EntityChange.Kind.IMPORT) {
+        boolean isReplacement = change.kind() == EntityChange.Kind.REPLACE;
+        if (insertion || isReplacement || change.kind() == EntityChange.Kind.IMPORT) {
             if (insertion || content.hasRow()) {
                 var _ = decodeRow(content);
             }
             var _ = EntityMetadata.decode(content.metadata());
-            return version == 1 || previous.isAbsent()
+            return version == 1 || isReplacement || previous.isAbsent()
                     ? new Result(ChangeOutcome.ofApplied(previous.hasRow()), content)
                     : new Result(ChangeOutcome.STALE_EVENT, previous);
         }
@@ -118,6 +119,18 @@ public final class ChangeRule {
                         HeldUpdates.computeMaxGrowthBytes(decodeRow(entity), EntityMetadata.decode(entity.metadata())))
                 : null;
         return entity.getByteCount() + (growthBytes == null ? 0 : growthBytes);
+    }
+
+    /**
+     * Returns what remains of {@code entity} at {@code timeMillis}, which is the same for copies that were swept at different times or by
+     * different versions. Throws {@code DATA_LOSS} if its row is malformed.
+     */
+    public StoredEntity computeRemainder(StoredEntity entity, long timeMillis) {
+        Result result = applyChange(entity, ANY_EXPIRY, timeMillis);
+        if (result.outcome() == ChangeOutcome.MALFORMED_ENTITY) {
+            throw new TrimfanException(TrimfanException.Code.DATA_LOSS, "its row is malformed; delete the entity");
+        }
+        return result.entity().withoutExpiredWriteRecords();
     }
 
     /** Describes the difference between two states of an entity, for the change feed. */
@@ -219,7 +232,7 @@ public final class ChangeRule {
             }
             case DELETE -> ChangeResult.of(state.applyDeletion(eventMillis));
             case EXPIRE -> ChangeResult.of(ChangeOutcome.ofApplied(previous.hasRow()));
-            case IMPORT, IMPORT_PART, FENCE, UNFENCE, START_IMPORT, FINISH_IMPORT ->
+            case IMPORT, IMPORT_PART, FENCE, UNFENCE, START_IMPORT, FINISH_IMPORT, REPLACE, REPLACE_MARK ->
                 throw invalidArgument("a change of kind=%s is not an event", change.kind());
         };
         return new Result(result, state.encode());

@@ -53,7 +53,14 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
          * has one. Parameters: the int64 revision, an int32 count of groups, each an int64 layout ID and an int64 TTL in
          * milliseconds from the event time or 0, and each {@link FeatureAssignment}.
          */
-        UPDATE_WITH_TTL;
+        UPDATE_WITH_TTL,
+        /** An {@link #IMPORT} that replaces whatever the store has. Only the owner of a move can send it, to the move's target. */
+        REPLACE,
+        /**
+         * Replaces a shard's {@link MoveMark} with the content's metadata, if it equals the content's row. It is alone in its batch. Its
+         * outcome is {@code APPLIED_TO_EXISTING} or {@code STALE_EVENT}.
+         */
+        REPLACE_MARK;
 
         public boolean isWrite() {
             return this == WRITE || this == WRITE_WITH_EVENT_TTL;
@@ -69,7 +76,7 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
                 case WRITE, DELETE, UPDATE, EXPIRE -> 1;
                 case IMPORT, IMPORT_PART, FENCE, UNFENCE -> 2;
                 case START_IMPORT, FINISH_IMPORT -> 4;
-                case WRITE_WITH_EVENT_TTL, UPDATE_WITH_TTL -> 5;
+                case WRITE_WITH_EVENT_TTL, UPDATE_WITH_TTL, REPLACE, REPLACE_MARK -> 5;
             };
         }
     }
@@ -139,6 +146,14 @@ public record EntityChange(Kind kind, Scope scope, long id, StoredEntity content
 
     public static EntityChange ofImport(Scope scope, long id, StoredEntity entity) {
         return new EntityChange(Kind.IMPORT, scope, id, entity);
+    }
+
+    public static EntityChange ofReplacement(EntityKey key, StoredEntity entity) {
+        return new EntityChange(Kind.REPLACE, key.scope(), key.id(), entity);
+    }
+
+    public static EntityChange ofMoveMark(MoveMark expected, MoveMark next) {
+        return new EntityChange(Kind.REPLACE_MARK, Scope.USER, 0, new StoredEntity(expected.encode(), next.encode()));
     }
 
     public static EntityChange ofExpiry(Scope scope, long id) {

@@ -93,6 +93,10 @@ public record StoredEntity(byte[] row, byte[] metadata) {
                 || (!hasRow() && !isAbsent() && !Arrays.equals(metadata, previous.metadata));
     }
 
+    public boolean hasSameBytes(StoredEntity other) {
+        return Arrays.equals(row, other.row) && Arrays.equals(metadata, other.metadata);
+    }
+
     public long getByteCount() {
         return (long) row.length + metadata.length;
     }

@@ -2,6 +2,7 @@ package io.trimfan.core.deployment;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.MoveMark;
 
 /** What the registry's record of the cluster's feature store allows a process to do with the store that it has opened. */
 public enum StoreAccess {
@@ -15,7 +16,9 @@ public enum StoreAccess {
     DENIED(
             Code.UNAVAILABLE,
             "the registry records another feature store; restart with that store's URI, or run `trimfan admin switch-store`"),
-    /** The record is unread, or the registry is unreachable while a move is in progress. */
+    /** Its rows have moved to another store, which this process has not opened. */
+    MOVED(Code.UNAVAILABLE, MoveMark.MOVED_MESSAGE),
+    /** The record is unread, or the registry is unreachable between a copy and its switch. */
     UNKNOWN(Code.UNAVAILABLE, "the registry has not confirmed that this feature store is the cluster's");
 
     private final Code code;

@@ -1,6 +1,6 @@
 package io.trimfan.core.deployment;
 
-/** What a node currently knows about the feature store that it has opened. Thread-safe, and never blocks. */
+/** What a node currently knows about the feature store that it has opened. Thread-safe, and only {@link #awaitRoute} blocks. */
 public interface StoreIdentity {
     StoreAccess getAccess();
 
@@ -13,4 +13,20 @@ public interface StoreIdentity {
     default boolean hasSameRows(String otherId) {
         return !otherId.isEmpty() && otherId.equals(getStoreId());
     }
+
+    /** Returns what is known now. */
+    default StoreRoute getRoute() {
+        return StoreRoute.NONE;
+    }
+
+    /** Like {@link #getRoute}, but waits a few seconds if the registry has not been read. */
+    default StoreRoute awaitRoute() {
+        return getRoute();
+    }
+
+    /** {@code listener} runs after each change of {@link #getRoute}, and must not block. */
+    default void setRouteListener(Runnable listener) {}
+
+    /** The node has followed a move to the store {@code storeId}. */
+    default void recordSwitch(String storeId) {}
 }

@@ -10,7 +10,6 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.ChangeBatch;
-import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.StoredEntity;
@@ -213,12 +212,7 @@ public final class StoreTransfer {
 
     private static long hashEntity(EntityChange entity, ChangeRule rule, long timeMillis) {
         try {
-            ChangeRule.Result result =
-                    rule.applyChange(entity.content(), EntityChange.ofExpiry(entity.scope(), entity.id()), timeMillis);
-            if (result.outcome() == ChangeOutcome.MALFORMED_ENTITY) {
-                throw new TrimfanException(Code.DATA_LOSS, "its row is malformed; delete the entity");
-            }
-            StoredEntity remainder = result.entity().withoutExpiredWriteRecords();
+            StoredEntity remainder = rule.computeRemainder(entity.content(), timeMillis);
             return remainder.isAbsent()
                     ? 0
                     : Hashing.murmur3_128()

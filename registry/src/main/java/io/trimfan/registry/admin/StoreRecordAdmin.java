@@ -3,10 +3,15 @@ package io.trimfan.registry.admin;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreMove;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.RegistrySession;
 import io.trimfan.registry.storage.StoreRecord;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads and changes the {@link StoreRecord}. Every change is safe to repeat. */
 public final class StoreRecordAdmin {
@@ -21,14 +26,16 @@ public final class StoreRecordAdmin {
     }
 
     /**
-     * Records a store that is being created, and throws if another is recorded. Returns false without recording it if a root is
+     * Records a store that is being created, and throws if another is recorded that it has not moved to. Returns false without recording it if a root is
      * registered, since that root uses another store.
      */
     @CanIgnoreReturnValue
     public boolean recordNewStore(String storeId) {
         return session.runTransaction(transaction -> {
             StoreRecord record = transaction.findStoreRecord();
-            if (record != null && !record.storeId().equals(storeId)) {
+            if (record != null
+                    && !record.storeId().equals(storeId)
+                    && record.selectAccess(storeId) != StoreAccess.MOVED) {
                 throw new TrimfanException(
                         Code.FAILED_PRECONDITION,
                         "the registry already records the feature store %s. If its nodes have started without their disks, give them"
@@ -36,7 +43,7 @@ public final class StoreRecordAdmin {
                         record.storeId());
             }
             if (record == null && transaction.listRoots().isEmpty()) {
-                transaction.putStoreRecord(new StoreRecord(storeId, null));
+                transaction.putStoreRecord(StoreRecord.of(storeId));
                 return true;
             }
             return record != null;
@@ -51,7 +58,8 @@ public final class StoreRecordAdmin {
             if (record != null && !record.storeId().equals(sourceId)) {
                 return false;
             }
-            transaction.putStoreRecord(new StoreRecord(sourceId, copyId.equals(sourceId) ? null : copyId));
+            transaction.putStoreRecord(Objects.requireNonNullElse(record, StoreRecord.of(sourceId))
+                    .withCopyId(copyId.equals(sourceId) ? null : copyId));
             return true;
         });
     }
@@ -61,7 +69,7 @@ public final class StoreRecordAdmin {
         session.runTransaction(transaction -> {
             StoreRecord record = transaction.findStoreRecord();
             if (record != null && record.storeId().equals(sourceId)) {
-                transaction.putStoreRecord(new StoreRecord(sourceId, null));
+                transaction.putStoreRecord(record.withCopyId(null));
             }
             return true;
         });
@@ -70,8 +78,81 @@ public final class StoreRecordAdmin {
     /** Makes {@code storeId} the only store that roots may use. */
     public void switchStore(String storeId) {
         session.runTransaction(transaction -> {
-            transaction.putStoreRecord(new StoreRecord(storeId, null));
+            StoreRecord record = transaction.findStoreRecord();
+            // Nodes that are configured with the source of a move still need its target.
+            transaction.putStoreRecord(
+                    record != null && record.storeId().equals(storeId)
+                            ? record.withCopyId(null)
+                            : StoreRecord.of(storeId));
             return true;
         });
+    }
+
+    /** Records an online move that has not ended. Throws unless the source is the cluster's store, and has no other move or copy. */
+    public void recordPendingMove(String sourceId, String targetId, String targetUri, boolean verified) {
+        session.runTransaction(transaction -> {
+            StoreRecord record = Objects.requireNonNullElse(transaction.findStoreRecord(), StoreRecord.of(sourceId));
+            checkSource(record, sourceId);
+            StoreMove pendingMove = record.pendingMove();
+            if (pendingMove != null && !pendingMove.targetId().equals(targetId)) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "a move to %s has not ended; repeat that one, or run 'trimfan features move --abandon'",
+                        pendingMove.targetUri());
+            }
+            if (record.copyId() != null) {
+                throw new TrimfanException(
+                        Code.FAILED_PRECONDITION,
+                        "the registry records the copy %s; run 'trimfan admin switch-store' or 'trimfan admin resume-store-writes' first",
+                        record.copyId());
+            }
+            transaction.putStoreRecord(record.withPendingMove(
+                    new StoreMove(listSourceIds(record), targetId, targetUri, verified, List.of())));
+            return true;
+        });
+    }
+
+    /** Makes the target of a decided move the cluster's store. */
+    public void recordFinishedMove(String sourceId, String targetId, String targetUri, List<Long> targetIndexes) {
+        session.runTransaction(transaction -> {
+            StoreRecord record = Objects.requireNonNullElse(transaction.findStoreRecord(), StoreRecord.of(sourceId));
+            if (!record.storeId().equals(targetId)) {
+                checkSource(record, sourceId);
+                transaction.putStoreRecord(new StoreRecord(
+                        targetId,
+                        null,
+                        new StoreMove(listSourceIds(record), targetId, targetUri, true, targetIndexes),
+                        null));
+            }
+            return true;
+        });
+    }
+
+    /** Forgets the pending move from {@code sourceId}, which must no longer be able to end. */
+    public void forgetPendingMove(String sourceId) {
+        session.runTransaction(transaction -> {
+            StoreRecord record = transaction.findStoreRecord();
+            if (record != null && record.storeId().equals(sourceId)) {
+                transaction.putStoreRecord(record.withPendingMove(null));
+            }
+            return true;
+        });
+    }
+
+    private static void checkSource(StoreRecord record, String sourceId) {
+        if (!record.storeId().equals(sourceId)) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the move's source is the store %s, but the registry records %s; correct feature_store in cluster.yaml",
+                    sourceId,
+                    record.storeId());
+        }
+    }
+
+    private static List<String> listSourceIds(StoreRecord record) {
+        StoreMove lastMove = record.lastMove();
+        return Stream.concat(
+                        lastMove == null ? Stream.empty() : lastMove.sourceIds().stream(), Stream.of(record.storeId()))
+                .toList();
     }
 }

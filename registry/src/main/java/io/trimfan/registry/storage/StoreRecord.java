@@ -1,6 +1,8 @@
 package io.trimfan.registry.storage;
 
 import io.trimfan.core.deployment.StoreAccess;
+import io.trimfan.core.deployment.StoreMove;
+import io.trimfan.core.deployment.StoreRoute;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +10,36 @@ import org.jspecify.annotations.Nullable;
  * roots back to an old store. See journal/store-identity.md.
  *
  * @param copyId a store that has the same rows, and that the roots are moving to
+ * @param lastMove the online move whose target is the store
+ * @param pendingMove the online move whose source is the store
  */
-public record StoreRecord(String storeId, @Nullable String copyId) {
+public record StoreRecord(
+        String storeId,
+        @Nullable String copyId,
+        @Nullable StoreMove lastMove,
+        @Nullable StoreMove pendingMove) {
+    public static StoreRecord of(String storeId) {
+        return new StoreRecord(storeId, null, null, null);
+    }
+
+    public StoreRecord withCopyId(@Nullable String newCopyId) {
+        return new StoreRecord(storeId, newCopyId, lastMove, pendingMove);
+    }
+
+    public StoreRecord withPendingMove(@Nullable StoreMove move) {
+        return new StoreRecord(storeId, copyId, lastMove, move);
+    }
+
+    public StoreRoute toRoute() {
+        return new StoreRoute(lastMove, pendingMove);
+    }
+
     public StoreAccess selectAccess(String openedStoreId) {
         if (openedStoreId.equals(storeId)) {
             return StoreAccess.READ_WRITE;
+        }
+        if (lastMove != null && lastMove.sourceIds().contains(openedStoreId) && !openedStoreId.equals(copyId)) {
+            return StoreAccess.MOVED;
         }
         return openedStoreId.equals(copyId) ? StoreAccess.READ_ONLY : StoreAccess.DENIED;
     }

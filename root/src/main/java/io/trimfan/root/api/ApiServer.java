@@ -92,7 +92,7 @@ public final class ApiServer implements AutoCloseable {
         OperatorRoutes operatorRoutes = new OperatorRoutes(
                 service,
                 () -> !draining.get() && readiness.getAsBoolean(),
-                store::fetchStoreId,
+                store,
                 authorizer,
                 registry,
                 traffic,

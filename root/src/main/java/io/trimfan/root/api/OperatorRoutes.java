@@ -32,6 +32,7 @@ import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.root.status.ClusterReport;
 import io.trimfan.root.status.Overview;
 import io.trimfan.root.status.TrafficWindow;
+import io.trimfan.store.FeatureStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,7 +44,7 @@ import java.util.function.Supplier;
 record OperatorRoutes(
         ScoringService service,
         BooleanSupplier readiness,
-        Supplier<String> storeIdReader,
+        FeatureStore store,
         Authorizer authorizer,
         PrometheusMeterRegistry registry,
         TrafficWindow traffic,
@@ -67,7 +68,10 @@ record OperatorRoutes(
         addJsonRoute(builder, "/v1/status", service::getStatus);
         addJsonRoute(builder, "/v1/overview", this::createOverview);
         addJsonRoute(builder, "/v1/inline-features", () -> inlineFeatures.listNames(System.nanoTime()));
-        addJsonRoute(builder, OpenedStore.PATH, () -> new OpenedStore(storeIdReader.get(), readiness.getAsBoolean()));
+        addJsonRoute(
+                builder,
+                OpenedStore.PATH,
+                () -> new OpenedStore(store.fetchStoreId(), readiness.getAsBoolean(), store.findStandbyStoreId()));
         addJsonRoute(builder, RootCapabilities.PATH, () -> RootCapabilities.CURRENT);
         addJsonRoute(builder, "/v1/canaries", this::listCanaryReports);
         addAuthorizedRoute(

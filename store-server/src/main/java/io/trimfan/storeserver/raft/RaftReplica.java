@@ -301,7 +301,9 @@ public final class RaftReplica implements AutoCloseable {
         Long proofAgeMs = findAgeMs(findAcknowledgementProof());
         Long leaderProofAgeMs = findAgeMs(proofs.findProof());
         boolean isImporting = stateMachine.isImporting();
-        boolean readable = !isImporting && proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
+        String moveDetail = stateMachine.getMoveMark().findUnreadableReason();
+        boolean readable =
+                !isImporting && moveDetail == null && proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
         boolean writable = leaderProofAgeMs != null
                 && Math.max(leaderProofAgeMs, proofs.getTimeSinceApply().toMillis()) < MAX_WRITABLE_AGE.toMillis();
         List<StoreMember> members = membership.listMembers();
@@ -317,6 +319,8 @@ public final class RaftReplica implements AutoCloseable {
             detail = leader == null ? "no leader is known" : "not up to date with a leader that a majority confirms";
         } else if (spaceShortage != null) {
             detail = spaceShortage;
+        } else if (moveDetail != null) {
+            detail = moveDetail;
         } else if (isImporting) {
             detail = NodeStatus.UNFINISHED_IMPORT_DETAIL;
         } else if (stateMachine.isFenced()) {

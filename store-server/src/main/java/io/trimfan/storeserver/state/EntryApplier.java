@@ -11,6 +11,7 @@ import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityEditor;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.GroupLayout;
@@ -53,6 +54,7 @@ final class EntryApplier {
     private volatile int ruleVersion;
     private volatile boolean isFenced;
     private volatile boolean isImporting;
+    private volatile MoveMark moveMark;
     private AppliedState state;
 
     EntryApplier(Database database, int maxHistoryEntityCount, LongConsumer changeCounter) {
@@ -66,13 +68,14 @@ final class EntryApplier {
         ruleVersion = version == null ? 1 : version[0];
         isFenced = database.readValue(Keys.FENCE) != null;
         isImporting = database.readValue(Keys.IMPORT_MARK) != null;
+        moveMark = MoveMark.decode(database.readValue(Keys.MOVE_MARK));
         byte[] time = database.readValue(Keys.CLOCK);
         clock = new LogClock(time == null ? 0 : Longs.fromByteArray(time), new ChangeRule(storedLayouts::get));
     }
 
     /** Any thread may call this. */
     ShardReader openReader() {
-        return new ShardReader(database, clock, isImporting);
+        return new ShardReader(database, clock, isImporting, moveMark);
     }
 
     /** Any thread may call this. */
@@ -88,6 +91,11 @@ final class EntryApplier {
     /** Any thread may call this. */
     boolean isImporting() {
         return isImporting;
+    }
+
+    /** Any thread may call this. */
+    MoveMark getMoveMark() {
+        return moveMark;
     }
 
     TermIndex getLastEntry() {
@@ -125,7 +133,9 @@ final class EntryApplier {
         transaction.writeValue(Keys.CLOCK, Longs.toByteArray(entry.commitTimeMillis()));
         boolean hasFence = transaction.readValue(Keys.FENCE) != null;
         boolean hasImportMark = transaction.readValue(Keys.IMPORT_MARK) != null;
+        MoveMark nextMoveMark = ShardMove.readMark(transaction);
         transaction.commit();
+        moveMark = nextMoveMark;
         isFenced = hasFence;
         isImporting = hasImportMark;
         clock = new LogClock(entry.commitTimeMillis(), clock.rule());
@@ -143,6 +153,10 @@ final class EntryApplier {
             long commitMillis,
             ChangeBatch batch,
             List<RowTransition> changedEntities) {
+        byte[] moveResult = ShardMove.interceptBatch(entryTransaction, index, batch);
+        if (moveResult != null) {
+            return moveResult;
+        }
         byte[] fenceResult = ShardFence.interceptBatch(entryTransaction, index, batch);
         if (fenceResult != null) {
             return fenceResult;
@@ -290,7 +304,13 @@ final class EntryApplier {
             List<RowTransition> changedEntities) {
         expiryIndex.recordChange(transaction, change, previous, entity);
         // Replicas of all releases must have the same history, or a root that changes replicas sees a gap in its feed.
-        if (ruleVersion >= 4 ? entity.mayReadDifferently(previous) : !Arrays.equals(previous.row(), entity.row())) {
+        boolean isVisible =
+                ruleVersion >= 4 ? entity.mayReadDifferently(previous) : !Arrays.equals(previous.row(), entity.row());
+        // A move must also copy an event time, a held update or a renewed TTL. Its target applies the expiries itself.
+        if (isVisible
+                || (change.kind() != EntityChange.Kind.EXPIRE
+                        && !entity.hasSameBytes(previous)
+                        && ShardMove.readMark(transaction).phase() == MoveMark.Phase.COPYING)) {
             changedEntities.add(rule.describeTransition(new EntityKey(change.scope(), change.id()), previous, entity));
         }
     }

@@ -24,6 +24,9 @@ final class Keys {
     /** Exists while the shard has an {@link ImportMark}. */
     static final byte[] IMPORT_MARK = {'i'};
 
+    /** The key of the {@link io.trimfan.core.change.MoveMark}. */
+    static final byte[] MOVE_MARK = {'m'};
+
     static final byte[] ENTITY_PREFIX = {'e'};
     static final byte[] HISTORY_PREFIX = {'h'};
     static final byte[] LAYOUT_PREFIX = {'l'};

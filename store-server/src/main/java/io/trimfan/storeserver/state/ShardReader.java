@@ -2,7 +2,10 @@ package io.trimfan.storeserver.state;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.LiveRow;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.IdPage;
@@ -11,6 +14,7 @@ import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Proof;
 import io.trimfan.storeserver.state.ShardReplica.Rows;
 import io.trimfan.storeserver.state.ShardReplica.Scan;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,15 +27,22 @@ public final class ShardReader implements AutoCloseable {
     private final Database database;
     private final LogClock clock;
     private final boolean isImporting;
+    private final MoveMark moveMark;
 
-    ShardReader(Database database, LogClock clock, boolean isImporting) {
+    ShardReader(Database database, LogClock clock, boolean isImporting, MoveMark moveMark) {
+        this.moveMark = moveMark;
         this.database = database.retain();
         this.clock = clock;
         this.isImporting = isImporting;
     }
 
-    /** Throws if the shard had an {@link ImportMark} when this reader was opened. */
-    public void checkImportFinished() {
+    /** Throws if the shard had an {@link ImportMark}, or a {@link MoveMark} that stops reads, when this reader was opened. */
+    public void checkReadable() {
+        moveMark.checkReads();
+        checkImportFinished();
+    }
+
+    private void checkImportFinished() {
         if (isImporting) {
             throw new TrimfanException(Code.FAILED_PRECONDITION, "%s", NodeStatus.UNFINISHED_IMPORT_DETAIL);
         }
@@ -44,7 +55,7 @@ public final class ShardReader implements AutoCloseable {
     public Rows readRows(Scope[] scopes, long[] ids, long maxBytes, Proof proof, long proofMillis) {
         // A fetch without keys asks only for the index, which the importer needs.
         if (ids.length > 0) {
-            checkImportFinished();
+            checkReadable();
         }
         long timeMillis = Math.max(proofMillis, clock.timeMillis());
         byte[] @Nullable [] rows = new byte[ids.length][];
@@ -80,7 +91,7 @@ public final class ShardReader implements AutoCloseable {
 
     /** Returns the IDs that follow a random key, wrapping around at the end of the scope. */
     public long[] sampleIds(Scope scope, int maxIdCount) {
-        checkImportFinished();
+        checkReadable();
         byte[] prefix = Keys.ofScope(scope);
         try (Database.Cursor tail = database.openCursor(
                         prefix, Keys.ofEntity(scope, ThreadLocalRandom.current().nextLong()));
@@ -94,7 +105,28 @@ public final class ShardReader implements AutoCloseable {
         }
     }
 
+    public MoveMark getMoveMark() {
+        return moveMark;
+    }
+
+    /** Adds nothing to the row cache, which a move would fill with rows that nobody else reads. */
+    public List<EntityChange> readEntities(List<EntityKey> keys, int maxBytes) {
+        checkImportFinished();
+        List<EntityChange> entities = new ArrayList<>();
+        for (long byteCount = 0; entities.size() < keys.size() && byteCount < maxBytes; ) {
+            EntityKey key = keys.get(entities.size());
+            StoredEntity entity = StoredEntity.decode(database.readValue(Keys.ofEntity(key.scope(), key.id())));
+            entities.add(EntityChange.ofImport(key.scope(), key.id(), entity));
+            byteCount += entity.getByteCount();
+        }
+        return entities;
+    }
+
     public long[] listIds(Scope scope, @Nullable Long lastId) {
+        // A move lists its target. Any other client still has to read the rows.
+        if (!moveMark.isUnfinishedTarget()) {
+            moveMark.checkReads();
+        }
         checkImportFinished();
         byte[] prefix = Keys.ofScope(scope);
         try (Database.Cursor cursor =
@@ -109,7 +141,7 @@ public final class ShardReader implements AutoCloseable {
 
     public ChangePage readChanges(long afterIndex, int maxEntityCount, Proof proof) {
         // Otherwise the feed would confirm the absences that a root has cached.
-        checkImportFinished();
+        checkReadable();
         return ChangeHistory.readPage(database, afterIndex, maxEntityCount, proof);
     }
 

@@ -7,6 +7,8 @@ import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeIdentity;
 import io.trimfan.store.member.NodeStatus;
@@ -100,6 +102,11 @@ public interface ShardReplica {
 
     /** Returns a page of the IDs after {@code lastId}, or from the first, in an order that all replicas share. */
     long[] listIds(Scope scope, @Nullable Long lastId);
+
+    /** Returns the first {@code keys} as imports, absent ones included, stopping once they exceed {@code maxBytes}. */
+    List<EntityChange> readEntities(List<EntityKey> keys, int maxBytes);
+
+    MoveMark readMoveMark();
 
     /** Returns the changes of whole log entries after {@code afterIndex}, stopping once they exceed {@code maxEntityCount}. */
     ChangePage readChanges(long afterIndex, int maxEntityCount);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -178,6 +179,11 @@ public final class ShardStateMachine extends BaseStateMachine {
     public boolean isFenced() {
         EntryApplier current = applier;
         return current != null && current.isFenced();
+    }
+
+    public MoveMark getMoveMark() {
+        EntryApplier current = applier;
+        return current == null ? MoveMark.NONE : current.getMoveMark();
     }
 
     public boolean isImporting() {

@@ -3,6 +3,7 @@ package io.trimfan.storeserver.state;
 import com.google.common.hash.Hashing;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
+import io.trimfan.core.change.MoveMark;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.UUID;
@@ -62,6 +63,9 @@ final class WriterSessions {
             return BatchResults.encodeFailure(
                     Code.UNAVAILABLE,
                     "a batch arrived %d ms after its deadline".formatted(timeMillis - batch.deadlineMillis()));
+        }
+        if (ShardMove.isPaused(ShardMove.readMark(transaction), batch)) {
+            return BatchResults.encodeFailure(Code.UNAVAILABLE, MoveMark.PAUSED_MESSAGE);
         }
         byte[] result = applier.get();
         long firstSequence = Math.max(session.firstSequence, batch.firstPendingSequence());

@@ -53,6 +53,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private static final int MIN_PROTOCOL_VERSION_WITH_DEADLINES = 3;
     private static final int MIN_PROTOCOL_VERSION_WITH_PROBES = 4;
     private static final int CHANGE_PAGE_SIZE = 4096;
+    private static final int ENTITY_PAGE_BYTES = 1 << 20;
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(8 << 20, 16 << 20);
 
     private final Channel channel;
@@ -165,6 +166,14 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                 reads.submitRead(
                         proof -> proof.index() >= minIndex,
                         () -> new Reply.Sample(EntityKey.listKeys(scope, replica.listIds(scope, lastId))));
+            case Request.ReadEntities(long minIndex, List<EntityKey> keys) -> {
+                checkCount("keys", keys.size(), Request.MAX_KEY_COUNT);
+                yield reads.submitRead(
+                        proof -> proof.index() >= minIndex,
+                        () -> new Reply.ScanPage(List.of(), replica.readEntities(keys, ENTITY_PAGE_BYTES)));
+            }
+            case Request.ReadMoveMark(long minIndex) ->
+                reads.submitRead(proof -> proof.index() >= minIndex, () -> new Reply.Mark(replica.readMoveMark()));
             case Request.Write(byte[] batch) -> submitBatch(batch);
             case Request.Scan(boolean isImporter) -> {
                 if (scan == null) {

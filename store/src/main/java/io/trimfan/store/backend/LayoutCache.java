@@ -57,7 +57,12 @@ public final class LayoutCache {
 
     /** Returns a rule that blocks while it loads a layout. */
     public ChangeRule createRule() {
-        return new ChangeRule(layoutId -> StoreFutures.awaitResult(loadLayout(layoutId)));
+        return new ChangeRule(this::awaitLayout);
+    }
+
+    public GroupLayout awaitLayout(long layoutId) {
+        GroupLayout cached = findLayout(layoutId);
+        return cached != null ? cached : StoreFutures.awaitResult(loadLayout(layoutId));
     }
 
     private static GroupLayout parseLayout(long layoutId, Optional<byte[]> json) {

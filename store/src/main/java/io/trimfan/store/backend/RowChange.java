@@ -10,7 +10,8 @@ import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.RowFormat;
 import java.util.List;
-import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A change, and the layouts that the store must have before it. */
 public record RowChange(EntityChange change, List<GroupLayout> layouts) {
@@ -29,13 +30,11 @@ public record RowChange(EntityChange change, List<GroupLayout> layouts) {
     }
 
     /** Validates the row of {@code change}. */
-    public static RowChange ofImport(EntityChange change, Map<Long, GroupLayout> layoutsById) {
+    public static RowChange ofImport(EntityChange change, LongFunction<@Nullable GroupLayout> layoutResolver) {
         StoredEntity entity = change.content();
         return new RowChange(
                 change,
-                entity.hasRow()
-                        ? RowFormat.decode(entity.row(), layoutsById::get).getLayouts()
-                        : List.of());
+                entity.hasRow() ? RowFormat.decode(entity.row(), layoutResolver).getLayouts() : List.of());
     }
 
     public EntityKey getKey() {

@@ -9,7 +9,7 @@ import io.trimfan.core.change.LiveRow;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.ChangeListener;
-import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.feed.FeedSubscription;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +41,30 @@ public interface StoreBackend extends AutoCloseable {
     record EncodedRows(byte[] @Nullable [] rows, long ageNanos, BitSet superseded, ExpiryFilter expiryFilter) {
         public EncodedRows withAgeNanos(long newAgeNanos) {
             return new EncodedRows(rows, newAgeNanos, superseded, expiryFilter);
+        }
+
+        /** Completes with the {@code rowCount} rows of all {@code parts}, or fails if any part does. */
+        public static CompletableFuture<EncodedRows> joinParts(List<FetchPart<EncodedRows>> parts, int rowCount) {
+            return StoreFutures.combineAll(parts.stream().map(FetchPart::result))
+                    .thenApply(_ -> {
+                        byte[] @Nullable [] rows = new byte[rowCount][];
+                        ExpiryFilter[] filters = new ExpiryFilter[rowCount];
+                        BitSet superseded = new BitSet(0);
+                        long ageNanos = 0;
+                        for (FetchPart<EncodedRows> part : parts) {
+                            EncodedRows result = part.result().resultNow();
+                            ageNanos = Math.max(ageNanos, result.ageNanos);
+                            for (int position = 0; position < part.indexes().size(); position++) {
+                                int index = part.indexes().get(position);
+                                int partIndex = position;
+                                rows[index] = result.rows[position];
+                                superseded.set(index, result.superseded.get(position));
+                                filters[index] = (_, rule) -> result.expiryFilter.filterRow(partIndex, rule);
+                            }
+                        }
+                        return new EncodedRows(
+                                rows, ageNanos, superseded, (index, rule) -> filters[index].filterRow(index, rule));
+                    });
         }
 
         /** {@code timeMillis} is the store's time at the start of the fetch, or later. */
@@ -91,6 +115,8 @@ public interface StoreBackend extends AutoCloseable {
     /** Blocks until the store durably has a {@link WriteFence}, or none of {@code ownerId}. Returns whether it had one. */
     boolean setFenced(boolean fenced, long ownerId);
 
+    MoveAccess getMoveAccess();
+
     /** Returns the JSON of a layout. Never blocks. */
     CompletableFuture<Optional<byte[]>> fetchLayout(long layoutId);
 
@@ -102,7 +128,7 @@ public interface StoreBackend extends AutoCloseable {
 
     /** Returns null if the URI turns the feed off. The caller closes the feed before this backend. */
     @Nullable
-    FeedThread startFeed(ChangeListener listener);
+    FeedSubscription startFeed(ChangeListener listener);
 
     /** Returns nothing for a store without servers. Never blocks. */
     List<ShardState> getShardStates();

@@ -28,4 +28,7 @@ public interface ChangeListener {
      * named since, was still current at {@code toNanos}.
      */
     void onProof(int shard, long fromNanos, long toNanos);
+
+    /** The store has {@linkplain io.trimfan.core.change.MoveMark moved}, so no further proof follows. Only a backend's own listener hears this. */
+    default void onMoved() {}
 }

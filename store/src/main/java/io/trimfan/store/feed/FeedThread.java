@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link ChangeFeed} on a thread of its own. */
-public final class FeedThread implements AutoCloseable {
+public final class FeedThread implements FeedSubscription {
     private static final Logger logger = LoggerFactory.getLogger(FeedThread.class);
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(

@@ -1,6 +1,7 @@
 package io.trimfan.store.feed;
 
 import com.google.common.base.Throwables;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.FeedSource.Authority;
 import io.trimfan.store.feed.FeedSource.Subscription;
@@ -134,6 +135,8 @@ public final class ServerFeed implements ChangeFeed {
                     awaitingReply = false;
                     if (failure == null) {
                         handler.accept(value);
+                    } else if (MoveMark.isMovedRefusal(failure)) {
+                        listener.onMoved();
                     } else if (!failing) {
                         logger.warn(
                                 "Cannot read the feature store's changes: {}",

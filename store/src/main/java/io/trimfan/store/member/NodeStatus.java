@@ -2,9 +2,11 @@ package io.trimfan.store.member;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.store.backend.WriteFence;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +45,20 @@ public record NodeStatus(
             "a restore or copy into the feature store has not finished, so it may lack rows; wait for that command, or if"
                     + " it has failed or was killed, repeat it with a new store";
 
-    /** A shard with a fence or an unfinished import is {@link #writable}, since it must commit their end. Only {@link #detail} shows them. */
+    /** A shard with a fence, an unfinished import or a move's mark is {@link #writable}, since it must commit their end. Only {@link #detail} shows them. */
     public boolean acceptsChanges() {
-        return writable && !detail.equals(WriteFence.MESSAGE) && !detail.equals(UNFINISHED_IMPORT_DETAIL);
+        return writable
+                && !Set.of(
+                                WriteFence.MESSAGE,
+                                UNFINISHED_IMPORT_DETAIL,
+                                MoveMark.MOVED_MESSAGE,
+                                MoveMark.FILLING_MESSAGE)
+                        .contains(detail);
+    }
+
+    /** The target of a move and a source that has moved serve no rows, but clients must still reach them. */
+    public boolean passesReadiness() {
+        return readable || detail.equals(MoveMark.MOVED_MESSAGE) || detail.equals(MoveMark.FILLING_MESSAGE);
     }
 
     /** Omits the keys that a client of protocol version 4 or earlier would reject. */

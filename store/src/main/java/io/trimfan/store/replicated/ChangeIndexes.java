@@ -64,6 +64,10 @@ final class ChangeIndexes {
         maxIndex = minIndex;
     }
 
+    synchronized long getMaxIndex() {
+        return maxIndex;
+    }
+
     synchronized long getMaxIndex(List<EntityKey> keys) {
         long index = minIndex;
         for (int position = 0; index < maxIndex && position < keys.size(); position++) {

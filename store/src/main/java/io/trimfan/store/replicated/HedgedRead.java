@@ -7,6 +7,7 @@ import io.trimfan.balance.PeerMonitor;
 import io.trimfan.balance.PeerSelector;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.transport.Scheduler;
@@ -157,7 +158,8 @@ final class HedgedRead<R extends Reply> {
 
     private void acceptOutcome(NodeConnection replica, @Nullable R reply, @Nullable Throwable failure) {
         pendingReplicas.remove(replica);
-        if (failure instanceof TrimfanException refusal && refusal.getCode() == Code.TOO_LARGE) {
+        if (failure instanceof TrimfanException refusal
+                && (refusal.getCode() == Code.TOO_LARGE || MoveMark.isMovedRefusal(refusal))) {
             result.completeExceptionally(refusal);
         } else if (reply == null) {
             lastFailure = failure;

@@ -9,29 +9,34 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.store.backend.ChangeWriter;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.LayoutCache;
+import io.trimfan.store.backend.MoveAccess;
+import io.trimfan.store.backend.PauseWatchdog;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.backend.StoreScan;
-import io.trimfan.store.feed.ChangeFeed;
 import io.trimfan.store.feed.ChangeListener;
-import io.trimfan.store.feed.FeedThread;
+import io.trimfan.store.feed.FeedSubscription;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,10 @@ public final class ReplicatedBackend implements StoreBackend {
     private final UUID storeId;
     private final ConnectionPool pool;
     private final List<ShardClient> shards;
+    private final long clientId = new SecureRandom().nextLong();
+    private final Map<Integer, ShardWriter> markWriters = new ConcurrentHashMap<>();
+    private final ReplicatedMoveAccess moveAccess;
+    private final PauseWatchdog pauseWatchdog;
     private volatile boolean isImporting;
 
     private ReplicatedBackend(ReplicatedUri uri, NodeConnector connector, @Nullable String zone) {
@@ -51,6 +60,8 @@ public final class ReplicatedBackend implements StoreBackend {
         shards = IntStream.range(0, status.shardCount())
                 .mapToObj(shard -> new ShardClient(shard, connector, pool))
                 .toList();
+        moveAccess = new ReplicatedMoveAccess(shards, this::commitChange);
+        pauseWatchdog = new PauseWatchdog(moveAccess);
         connector.getScheduler().execute(pool::refreshConnections);
     }
 
@@ -82,10 +93,7 @@ public final class ReplicatedBackend implements StoreBackend {
     @Override
     public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
         ShardClient client = shards.get(shard);
-        long minIndex = client.getReportedChanges().getMaxIndex(List.of());
-        return client.submitRead(new Request.ListIds(minIndex, scope, IdPage.parseLastId(cursor)))
-                .thenApply(reply -> IdPage.ofOrderedIds(
-                        reply.keys().stream().mapToLong(EntityKey::id).toArray()));
+        return client.listIds(scope, cursor, client.getReportedChanges().getMaxIndex(List.of()));
     }
 
     @Override
@@ -129,7 +137,36 @@ public final class ReplicatedBackend implements StoreBackend {
 
     @Override
     public ChangeWriter createWriter(LayoutCache layouts) {
-        return new ReplicatedWriter(connector, pool, shards, layouts);
+        return new ReplicatedWriter(connector, pool, shards, layouts, this::createShardWriter);
+    }
+
+    private ShardWriter createShardWriter(int shard) {
+        return new ShardWriter(shard, pool, connector.getScheduler(), clientId, () -> pauseWatchdog.reportPause(shard));
+    }
+
+    @Override
+    public MoveAccess getMoveAccess() {
+        return moveAccess;
+    }
+
+    /** Returns the ID by which a {@link MoveMark} lets this instance write to a move's target. */
+    public long getClientId() {
+        return clientId;
+    }
+
+    /** Returns, for each shard, a log index that has all writes that this instance has completed. */
+    public List<Long> listWrittenIndexes() {
+        return shards.stream()
+                .map(shard -> Math.max(shard.getOwnWrites().getMaxIndex(), moveAccess.getMarkIndex(shard.getShard())))
+                .toList();
+    }
+
+    /** Makes every later read include the {@link #listWrittenIndexes} of another instance. */
+    public void requireIndexes(List<Long> indexes) {
+        for (ShardClient shard : shards) {
+            shard.getOwnWrites().recordUnknownChanges(indexes.get(shard.getShard()));
+            shard.getReportedChanges().recordUnknownChanges(indexes.get(shard.getShard()));
+        }
     }
 
     @Override
@@ -194,26 +231,29 @@ public final class ReplicatedBackend implements StoreBackend {
     /** Commits a change of a shard's fence or import mark, and returns whether the shard had that before. */
     @CanIgnoreReturnValue
     private boolean commitMark(ShardClient shard, EntityChange change) {
-        ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
+        List<ChangeOutcome> outcomes = commitChange(shard, change).outcomes();
+        if (outcomes.contains(ChangeOutcome.MOVED)) {
+            throw MoveMark.createMovedRefusal();
+        }
+        return outcomes.contains(ChangeOutcome.APPLIED_TO_EXISTING);
+    }
+
+    private Reply.Committed commitChange(ShardClient shard, EntityChange change) {
+        ShardWriter writer = markWriters.computeIfAbsent(shard.getShard(), this::createShardWriter);
         var batch = new ShardWriter.Batch(List.of(), List.of(change));
-        return awaitResult(connector.submitOperation(() -> writer.commitBatches(List.of(batch))))
-                .getFirst()
-                .outcomes()
-                .contains(ChangeOutcome.APPLIED_TO_EXISTING);
+        synchronized (writer) {
+            return awaitResult(connector.submitOperation(() -> writer.commitBatches(List.of(batch))))
+                    .getFirst();
+        }
     }
 
     @Override
-    public FeedThread startFeed(ChangeListener listener) {
+    public FeedSubscription startFeed(ChangeListener listener) {
         for (ShardClient shard : shards) {
             connector.getScheduler().execute(new ShardFeed(shard, listener, connector.getScheduler())::pollChanges);
         }
-        return new FeedThread(_ -> new ChangeFeed() {
-            @Override
-            public void poll() {}
-
-            @Override
-            public void close() {}
-        });
+        // The feeds end with the event loop.
+        return () -> {};
     }
 
     @Override

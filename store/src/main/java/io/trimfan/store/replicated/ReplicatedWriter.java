@@ -9,6 +9,7 @@ import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.ImportPart;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.GroupLayout;
@@ -28,9 +29,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gives each shard a queue of its own, so that a stalled shard delays only the calls that write to it. */
 final class ReplicatedWriter implements ChangeWriter {
@@ -44,13 +47,18 @@ final class ReplicatedWriter implements ChangeWriter {
     private final AtomicIntegerArray pendingWriteCounts;
     private volatile boolean closed;
 
-    ReplicatedWriter(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, LayoutCache layouts) {
+    ReplicatedWriter(
+            NodeConnector connector,
+            ConnectionPool pool,
+            List<ShardClient> shards,
+            LayoutCache layouts,
+            IntFunction<ShardWriter> writerFactory) {
         this.connector = connector;
         this.pool = pool;
         this.layouts = layouts;
         pendingWriteCounts = new AtomicIntegerArray(shards.size());
         for (ShardClient shard : shards) {
-            ShardWriter writer = new ShardWriter(shard.getShard(), pool, connector.getScheduler());
+            ShardWriter writer = writerFactory.apply(shard.getShard());
             Map<GroupLayout, Long> storedLayouts = new HashMap<>();
             writers.add(writer);
             ChangePacer pacer =
@@ -175,9 +183,20 @@ final class ReplicatedWriter implements ChangeWriter {
 
     /** An entity can be larger than any one write, and so than a batch. */
     private static List<EntityChange> splitIfLarge(EntityChange change) {
-        return change.kind() == EntityChange.Kind.IMPORT && change.content().getByteCount() > EntityWrite.MAX_BYTES
-                ? ImportPart.splitImport(change, BATCH_BYTES)
-                : List.of(change);
+        if (change.content().getByteCount() <= EntityWrite.MAX_BYTES) {
+            return List.of(change);
+        }
+        return switch (change.kind()) {
+            case IMPORT -> ImportPart.splitImport(change, BATCH_BYTES);
+            // Parts make an import, which needs an absent entity.
+            case REPLACE ->
+                Stream.concat(
+                                Stream.of(EntityChange.ofReplacement(
+                                        new EntityKey(change.scope(), change.id()), StoredEntity.ABSENT)),
+                                ImportPart.splitImport(change, BATCH_BYTES).stream())
+                        .toList();
+            default -> List.of(change);
+        };
     }
 
     /** The first batch carries the layouts, since a shard applies the batches in order. */

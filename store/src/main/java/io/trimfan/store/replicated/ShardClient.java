@@ -2,6 +2,8 @@ package io.trimfan.store.replicated;
 
 import io.trimfan.balance.HedgePolicy;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.feature.Scope;
+import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
@@ -49,6 +51,12 @@ final class ShardClient {
 
     CompletableFuture<StoreBackend.EncodedRows> fetchRows(List<EntityKey> keys, boolean linearizable) {
         return fetchRows(keys, ownWrites.getMaxIndex(keys), linearizable);
+    }
+
+    CompletableFuture<IdPage> listIds(Scope scope, String cursor, long minIndex) {
+        return submitRead(new Request.ListIds(minIndex, scope, IdPage.parseLastId(cursor)))
+                .thenApply(reply -> IdPage.ofOrderedIds(
+                        reply.keys().stream().mapToLong(EntityKey::id).toArray()));
     }
 
     CompletableFuture<StoreBackend.EncodedRows> fetchReportedRows(List<EntityKey> keys) {

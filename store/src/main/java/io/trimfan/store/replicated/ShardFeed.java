@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
 import io.trimfan.core.change.EncodedTransitions;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.StoreFutures;
@@ -59,6 +60,10 @@ final class ShardFeed {
     void pollChanges() {
         var _ = (shard.hasConnectedSince(checkedNanos) ? checkLog() : readChanges())
                 .whenComplete((complete, failure) -> {
+                    if (failure != null && MoveMark.isMovedRefusal(failure)) {
+                        listener.onMoved();
+                        return;
+                    }
                     scheduler.schedule(failure != null || complete ? POLL_INTERVAL_NANOS : 0, this::pollChanges);
                     if (failure != null) {
                         logger.warn("Cannot read the feature store's changes: {}", StoreFutures.describeCause(failure));

@@ -9,6 +9,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.ChangeBatch;
 import io.trimfan.core.change.EntityChange;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
@@ -41,7 +42,8 @@ final class ShardWriter {
 
     private static final int BACKOFF_FACTOR = 4;
 
-    private final UUID writerId = UUID.randomUUID();
+    private final UUID writerId;
+    private final Runnable pauseListener;
     private final int shard;
     private final ConnectionPool pool;
     private final Scheduler scheduler;
@@ -52,7 +54,10 @@ final class ShardWriter {
     private @Nullable TrimfanException lastTimeout;
     private volatile @Nullable TrimfanException outage;
 
-    ShardWriter(int shard, ConnectionPool pool, Scheduler scheduler) {
+    /** {@code pauseListener} runs after each refusal by a move's pause, which is repeated like any failed attempt. */
+    ShardWriter(int shard, ConnectionPool pool, Scheduler scheduler, long clientId, Runnable pauseListener) {
+        writerId = new UUID(clientId, UUID.randomUUID().getLeastSignificantBits());
+        this.pauseListener = pauseListener;
         this.shard = shard;
         this.pool = pool;
         this.scheduler = scheduler;
@@ -212,6 +217,10 @@ final class ShardWriter {
                 if (cause.getCode() == Code.RESOURCE_EXHAUSTED && index == firstPendingIndex) {
                     // The answer to the next copy's probe would otherwise wait behind the later batches again.
                     windowSize = 1;
+                }
+                if (String.valueOf(cause.getMessage()).endsWith(MoveMark.PAUSED_MESSAGE)) {
+                    windowSize = 1;
+                    pauseListener.run();
                 }
                 if (target.equals(replica)) {
                     acceptFailure(cause);

@@ -3,11 +3,15 @@ package io.trimfan.store.sqlite;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
+import io.trimfan.core.change.MoveMark.Phase;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -16,6 +20,8 @@ import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.LayoutCache;
+import io.trimfan.store.backend.MoveAccess;
+import io.trimfan.store.backend.PauseWatchdog;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
@@ -31,6 +37,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,8 +57,9 @@ public final class SqliteBackend implements StoreBackend {
 
     private static final int READER_COUNT = 4;
     private static final int MAX_QUEUED_READS = 1024;
+    private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(10);
 
-    private interface Query<T> {
+    interface Query<T> {
         T execute(SqliteConnection connection) throws SQLException;
     }
 
@@ -73,6 +81,9 @@ public final class SqliteBackend implements StoreBackend {
 
     /** Whether this instance has started an import. The file's mark of an unfinished one does not apply to it. */
     private volatile boolean isImporting;
+
+    private final SqliteMoveAccess moveAccess = new SqliteMoveAccess(this);
+    private final PauseWatchdog pauseWatchdog = new PauseWatchdog(moveAccess);
 
     private SqliteBackend(Path file, Queue<SqliteConnection> connections) throws IOException {
         this.file = file;
@@ -116,12 +127,33 @@ public final class SqliteBackend implements StoreBackend {
 
     @Override
     public CompletableFuture<IdPage> listIds(Scope scope, int shard, String cursor) {
-        return submitQuery(connection -> IdPage.ofOrderedIds(connection.listIds(scope, IdPage.parseLastId(cursor))));
+        return submitQuery(connection -> IdPage.ofOrderedIds(
+                connection.listIds(List.of(SqliteConnection.getTable(scope)), IdPage.parseLastId(cursor))));
     }
 
     @Override
     public FeedThread startFeed(ChangeListener listener) {
-        return new FeedThread(_ -> new SqliteFeed(this::connectFile, openFiles, SqliteConnection::getTable, listener));
+        return new FeedThread(_ -> createFeed(listener));
+    }
+
+    SqliteFeed createFeed(ChangeListener listener) {
+        return new SqliteFeed(this::connectFile, openFiles, SqliteConnection::getTable, listener);
+    }
+
+    @Override
+    public MoveAccess getMoveAccess() {
+        return moveAccess;
+    }
+
+    /** Blocks, and works also on a store that has moved. */
+    <T> T runOnNewConnection(Query<T> query) {
+        try (SqliteConnection connection = openConnection()) {
+            T result = query.execute(connection);
+            openFiles.checkUnchanged();
+            return result;
+        } catch (SQLException e) {
+            throw StoreFutures.translateFailure(e);
+        }
     }
 
     @Override
@@ -185,11 +217,11 @@ public final class SqliteBackend implements StoreBackend {
 
     private void checkComplete(SqliteConnection connection) throws SQLException {
         if (!isImporting) {
-            connection.checkNotImporting();
+            connection.checkComplete();
         }
     }
 
-    private <T> CompletableFuture<T> submitQuery(Query<T> query) {
+    <T> CompletableFuture<T> submitQuery(Query<T> query) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     SqliteConnection connection = idleReadConnections.remove();
@@ -231,11 +263,34 @@ public final class SqliteBackend implements StoreBackend {
     }
 
     private Commit applyChanges(List<RowChange> changes, LayoutCache layouts) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            List<ChangeResult> results = tryTransaction(changes, layouts);
+            if (results.size() == changes.size()) {
+                return new Commit(results, completedFuture(null));
+            }
+            if (StoreFutures.hasElapsed(startNanos, PAUSE_TIMEOUT)) {
+                throw new TrimfanException(Code.UNAVAILABLE, "%s", MoveMark.PAUSED_MESSAGE);
+            }
+            pauseWatchdog.reportPause(0);
+            Uninterruptibles.sleepUninterruptibly(PauseWatchdog.RETRY_DELAY);
+        }
+    }
+
+    /** Returns no results while a move has paused the writes. */
+    private List<ChangeResult> tryTransaction(List<RowChange> changes, LayoutCache layouts) {
         List<ChangeResult> results = new ArrayList<>();
         ChangeRule rule = layouts.createRule();
         try {
             openFiles.checkUnchanged();
             writeConnection.runTransaction(() -> {
+                MoveMark mark = writeConnection.readMoveMark();
+                if (mark.phase() == Phase.MOVED) {
+                    changes.forEach(_ -> results.add(ChangeResult.of(ChangeOutcome.MOVED)));
+                }
+                if (mark.stopsSourceWrites()) {
+                    return;
+                }
                 checkComplete(writeConnection);
                 if (writeConnection.isFenced()) {
                     throw WriteFence.createRefusal();
@@ -248,7 +303,11 @@ public final class SqliteBackend implements StoreBackend {
                     StoredEntity previous = writeConnection.readEntity(change.getKey());
                     ChangeRule.Result result = rule.applyChange(previous, change.change(), commitMillis);
                     writeConnection.writeEntity(
-                            change.getKey(), previous, result.entity(), result.getSweepMillis(commitMillis));
+                            change.getKey(),
+                            previous,
+                            result.entity(),
+                            result.getSweepMillis(commitMillis),
+                            mark.phase() == Phase.COPYING);
                     results.add(result.change());
                 }
             });
@@ -256,7 +315,7 @@ public final class SqliteBackend implements StoreBackend {
         } catch (SQLException e) {
             throw handleFailure(writeConnection, e);
         }
-        return new Commit(results, completedFuture(null));
+        return results;
     }
 
     private TrimfanException handleFailure(SqliteConnection connection, SQLException failure) {

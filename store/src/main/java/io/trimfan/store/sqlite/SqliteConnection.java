@@ -6,6 +6,7 @@ import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
@@ -37,6 +39,9 @@ final class SqliteConnection implements AutoCloseable {
 
     /** Replaces the schema version until a restore or copy has been verified, so that earlier releases refuse the file too. */
     private static final int IMPORTING_VERSION = -1;
+
+    /** Replaces the schema version together with the mark {@code MOVED}, so that a read needs no further query. */
+    static final int MOVED_VERSION = -2;
 
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration LOCK_RETRY_INTERVAL = Duration.ofMillis(20);
@@ -92,7 +97,7 @@ final class SqliteConnection implements AutoCloseable {
                     executeSql("PRAGMA user_version = " + SCHEMA_VERSION);
                 }
             });
-        } else if (version != SCHEMA_VERSION && version != IMPORTING_VERSION) {
+        } else if (version != SCHEMA_VERSION && version != IMPORTING_VERSION && version != MOVED_VERSION) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "SQLite feature store %s has schema version %d, expected %d",
@@ -125,8 +130,13 @@ final class SqliteConnection implements AutoCloseable {
         }
     }
 
-    void checkNotImporting() throws SQLException {
-        if (readVersion() == IMPORTING_VERSION) {
+    /** Throws if the store has an unfinished import, or has moved. */
+    void checkComplete() throws SQLException {
+        int version = readVersion();
+        if (version == MOVED_VERSION) {
+            throw MoveMark.createMovedRefusal();
+        }
+        if (version == IMPORTING_VERSION) {
             throw new SQLException(
                     "a restore or copy into it has not finished, so it may lack rows. Wait for that command. If it has failed"
                             + " or was killed, stop the processes that use the store, delete the file with its -wal and -shm files, and repeat the command");
@@ -136,7 +146,7 @@ final class SqliteConnection implements AutoCloseable {
     /** Only an empty store is marked, so that the advice to delete a marked one loses no acknowledged write. */
     void startImport() throws SQLException {
         runTransaction(() -> {
-            checkNotImporting();
+            checkComplete();
             if (isFenced()) {
                 throw WriteFence.createRefusal();
             }
@@ -219,19 +229,46 @@ final class SqliteConnection implements AutoCloseable {
             if (fenced) {
                 prepareStatement("INSERT INTO fence_owner VALUES (?)", ownerId).executeUpdate();
             }
-            for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
-                for (String table : List.of(getTable(scope), getMetadataTable(scope))) {
-                    for (String event : List.of("insert", "update", "delete")) {
-                        String trigger = "fence_" + table + "_" + event;
-                        executeSql(
-                                fenced
-                                        ? "CREATE TRIGGER IF NOT EXISTS %s BEFORE %s ON %s BEGIN SELECT RAISE(ABORT, '%s'); END"
-                                                .formatted(trigger, event, table, WriteFence.MESSAGE)
-                                        : "DROP TRIGGER IF EXISTS " + trigger);
-                    }
+            setRefusingTriggers("fence", fenced ? "TRUE" : null, WriteFence.MESSAGE);
+        });
+    }
+
+    /** Makes every change of an entity fail while the SQL {@code condition} holds. Null removes the triggers. */
+    private void setRefusingTriggers(String prefix, @Nullable String condition, String message) throws SQLException {
+        for (Scope scope : List.of(Scope.USER, Scope.CANDIDATE)) {
+            for (String table : List.of(getTable(scope), getMetadataTable(scope))) {
+                for (String event : List.of("insert", "update", "delete")) {
+                    String trigger = prefix + "_" + table + "_" + event;
+                    executeSql(
+                            condition == null
+                                    ? "DROP TRIGGER IF EXISTS " + trigger
+                                    : "CREATE TRIGGER IF NOT EXISTS %s BEFORE %s ON %s WHEN %s BEGIN SELECT RAISE(ABORT, '%s'); END"
+                                            .formatted(trigger, event, table, condition, message));
                 }
             }
-        });
+        }
+    }
+
+    MoveMark readMoveMark() throws SQLException {
+        if (queryIds("SELECT 1 FROM sqlite_schema WHERE name = 'move_mark'").length == 0) {
+            return MoveMark.NONE;
+        }
+        try (ResultSet result = prepareStatement("SELECT mark FROM move_mark").executeQuery()) {
+            return MoveMark.decode(result.next() ? result.getBytes(1) : null);
+        }
+    }
+
+    /** Call it in a transaction. Only the first mark changes the schema, which leaves a gap in the change feed. */
+    void writeMoveMark(MoveMark mark) throws SQLException {
+        executeSql("CREATE TABLE IF NOT EXISTS move_mark (mark BLOB NOT NULL, stops_writes INTEGER NOT NULL)");
+        // Writers of earlier releases do not read the mark.
+        setRefusingTriggers("move", "(SELECT stops_writes FROM move_mark)", MoveMark.PAUSED_MESSAGE.replace("'", "''"));
+        executeSql("DELETE FROM move_mark");
+        prepareStatement("INSERT INTO move_mark VALUES (?, ?)", mark.encode(), mark.stopsSourceWrites())
+                .executeUpdate();
+        if (mark.phase() == MoveMark.Phase.MOVED) {
+            executeSql("PRAGMA user_version = " + MOVED_VERSION);
+        }
     }
 
     EncodedRows readRows(Scope scope, long[] ids) throws SQLException {
@@ -267,9 +304,14 @@ final class SqliteConnection implements AutoCloseable {
         }
     }
 
-    /** Writes only the parts that differ from {@code previous}, so the change feed reports no skipped event. */
-    void writeEntity(EntityKey key, StoredEntity previous, StoredEntity next, long sweepMillis) throws SQLException {
-        if (next.mayReadDifferently(previous)) {
+    /**
+     * Writes only the parts that differ from {@code previous}, so the change feed reports no skipped event.
+     *
+     * @param isMoving whether the feed must also report a change that no read can see
+     */
+    void writeEntity(EntityKey key, StoredEntity previous, StoredEntity next, long sweepMillis, boolean isMoving)
+            throws SQLException {
+        if (isMoving ? !next.hasSameBytes(previous) : next.mayReadDifferently(previous)) {
             // The feed's triggers are on the rows, so an entity that neither had nor has one gets an empty one first.
             if (next.hasRow() || !previous.hasRow()) {
                 prepareStatement("REPLACE INTO " + getTable(key.scope()) + " VALUES (?, ?)", key.id(), next.row())
@@ -315,10 +357,11 @@ final class SqliteConnection implements AutoCloseable {
     }
 
     /** Returns a page of IDs in ascending order, from the first if {@code lastId} is null. */
-    long[] listIds(Scope scope, @Nullable Long lastId) throws SQLException {
+    long[] listIds(List<String> tables, @Nullable Long lastId) throws SQLException {
         return queryIds(
-                "SELECT id FROM %s WHERE id %s ? ORDER BY id LIMIT ?"
-                        .formatted(getTable(scope), lastId == null ? ">=" : ">"),
+                tables.stream()
+                        .map(table -> "SELECT id FROM %s WHERE id %s ?1".formatted(table, lastId == null ? ">=" : ">"))
+                        .collect(Collectors.joining(" UNION ", "", " ORDER BY id LIMIT ?2")),
                 lastId == null ? Long.MIN_VALUE : lastId,
                 IdPage.SIZE);
     }

@@ -100,6 +100,10 @@ public final class SqliteFeed implements ChangeFeed {
     /** Returns null if changes may be missing. A restored backup and a dropped trigger both change the schema version. */
     private @Nullable Position readChanges(Statement statement, Position previous) throws SQLException {
         long startNanos = System.nanoTime();
+        if (readNumber(statement, "PRAGMA user_version") == SqliteConnection.MOVED_VERSION) {
+            listener.onMoved();
+            return previous;
+        }
         long lastSequence = readLastSequence(statement);
         long sequence = previous.sequence;
         while (sequence < lastSequence) {

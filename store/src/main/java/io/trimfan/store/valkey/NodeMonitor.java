@@ -62,6 +62,7 @@ final class NodeMonitor implements AutoCloseable {
     private volatile Proof proof = createFailure("the feature store has not answered yet", System.nanoTime());
     private volatile long addressConfirmedNanos = System.nanoTime();
     private volatile boolean isReplicaMissing;
+    private volatile boolean hasMoveMark;
     private volatile boolean polled;
     private volatile boolean closed;
 
@@ -88,6 +89,11 @@ final class NodeMonitor implements AutoCloseable {
     /** Returns the generation of the latest poll that has proven the server. */
     long getGeneration() {
         return generation.get();
+    }
+
+    /** If not, the store cannot move while the latest proof lasts, since a move marks it for longer than that first. */
+    boolean hasMoveMark() {
+        return hasMoveMark;
     }
 
     Proof getLatestProof() {
@@ -181,6 +187,7 @@ final class NodeMonitor implements AutoCloseable {
             return new Proof(
                     Status.UNPROVEN, describeServer("is a replica, expected a primary"), info, 0, requestNanos);
         }
+        hasMoveMark = awaitResult(connection.getCommands().exists(ValkeyKeys.MOVE_MARK)) > 0;
         return proveHistory(connection, info, requestNanos);
     }
 

@@ -7,11 +7,15 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lettuce.core.ScriptOutputType;
+import io.trimfan.core.change.ChangeOutcome;
 import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.ChangeRule;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
+import io.trimfan.core.change.MoveMark.Phase;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.RowFormat;
+import io.trimfan.store.backend.PauseWatchdog;
 import io.trimfan.store.backend.RowChange;
 import io.trimfan.store.backend.WriteFence;
 import java.time.Duration;
@@ -48,6 +52,7 @@ final class OptimisticWrite {
     private final WriteConnection server;
     private final ChangeRule rule;
     private final List<RowChange> changes;
+    private final Runnable pauseListener;
     private final long startMillis;
     private final boolean serverEvicts;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -57,7 +62,9 @@ final class OptimisticWrite {
     private Duration leaseDuration = MIN_LEASE_DURATION;
 
     /** {@code info} has the server's present time. */
-    OptimisticWrite(WriteConnection server, ChangeRule rule, List<RowChange> changes, ServerInfo info) {
+    OptimisticWrite(
+            WriteConnection server, ChangeRule rule, List<RowChange> changes, ServerInfo info, Runnable pauseListener) {
+        this.pauseListener = pauseListener;
         this.server = server;
         this.rule = rule;
         this.changes = changes;
@@ -105,22 +112,42 @@ final class OptimisticWrite {
             replies.add(replaceEntities(
                     batches.get(index), ValkeyKeys.decodeEntities(server.awaitReply(reads.get(index)))));
         }
+        boolean wasRefused = false;
         for (int index = 0; index < batches.size(); index++) {
             List<Long> flags = server.awaitReply(replies.get(index));
-            if (flags.isEmpty()) {
-                throw WriteFence.createRefusal();
-            }
+            wasRefused |= flags.isEmpty();
             for (int position = 0; position < flags.size(); position++) {
                 if (flags.get(position) == 1) {
                     pendingIndexesByKey.remove(batches.get(index).get(position));
                 }
             }
         }
+        if (wasRefused) {
+            handleRefusal();
+        }
+    }
+
+    /** Leaves the entities pending, unless the store has moved or is fenced. */
+    private void handleRefusal() {
+        var values = server.awaitReply(server.getCommands().mget(ValkeyKeys.MOVE_MARK, ValkeyKeys.FENCE));
+        Phase phase = MoveMark.decode(values.getFirst().getValueOrElse(null)).phase();
+        if (phase == Phase.MOVED) {
+            pendingIndexesByKey
+                    .values()
+                    .forEach(
+                            indexes -> indexes.forEach(index -> results[index] = ChangeResult.of(ChangeOutcome.MOVED)));
+            pendingIndexesByKey.clear();
+        } else if (phase == Phase.PAUSED) {
+            pauseListener.run();
+            Uninterruptibles.sleepUninterruptibly(PauseWatchdog.RETRY_DELAY);
+        } else if (values.getLast().hasValue()) {
+            throw WriteFence.createRefusal();
+        }
     }
 
     private CompletionStage<List<Long>> replaceEntities(List<EntityKey> keys, List<StoredEntity> entities) {
         long commitMillis = startMillis + stopwatch.elapsed().toMillis();
-        List<byte[]> scriptKeys = Lists.newArrayList(ValkeyKeys.EXPIRIES, ValkeyKeys.FENCE);
+        List<byte[]> scriptKeys = Lists.newArrayList(ValkeyKeys.EXPIRIES, ValkeyKeys.FENCE, ValkeyKeys.MOVE_MARK);
         List<byte[]> arguments = Lists.newArrayList(
                 ValkeyKeys.encodeText(ticket),
                 ValkeyKeys.encodeText(leaseDuration.toMillis()),

@@ -7,6 +7,7 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.protocol.ProtocolVersion;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.feed.FeedSource.Sink;
 import io.trimfan.store.feed.FeedSource.Subscription;
@@ -74,15 +75,18 @@ record TrackingSubscription(ValkeyConnection connection) implements Subscription
 
     /**
      * Takes two round trips. A server sends the keys that it changed after the replies of the same iteration of its event
-     * loop, so only the second reply is certain to follow every key that changed before the first.
+     * loop, so only the second reply is certain to follow every key that changed before the first. It fails once the store has moved.
      */
     @Override
     public CompletableFuture<String> synchronize() {
         return connection
                 .getCommands()
                 .ping()
-                .thenCompose(_ -> connection.getCommands().ping())
-                .thenApply(_ -> connection.getRunId())
+                .thenCompose(_ -> connection.getCommands().mget(ValkeyKeys.MOVE_MARK))
+                .thenApply(marks -> {
+                    MoveMark.decode(marks.getFirst().getValueOrElse(null)).checkReads();
+                    return connection.getRunId();
+                })
                 .toCompletableFuture();
     }
 

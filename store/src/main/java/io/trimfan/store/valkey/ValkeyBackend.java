@@ -17,6 +17,8 @@ import io.trimfan.store.backend.ExpirySweeper;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.backend.LayoutCache;
+import io.trimfan.store.backend.MoveAccess;
+import io.trimfan.store.backend.PauseWatchdog;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
@@ -176,8 +178,16 @@ public final class ValkeyBackend implements StoreBackend {
 
     @Override
     public ChangeWriter createWriter(LayoutCache layouts) {
+        ValkeyWriter writer = new ValkeyWriter(node, layouts, aofSyncer);
+        PauseWatchdog pauseWatchdog = new PauseWatchdog(getMoveAccess());
         return new ExpirySweeper(
-                new WriteQueue(new ValkeyWriter(node, layouts, aofSyncer)::applyChanges), this::findExpiries);
+                new WriteQueue(changes -> writer.applyChanges(changes, () -> pauseWatchdog.reportPause(0))),
+                this::findExpiries);
+    }
+
+    @Override
+    public MoveAccess getMoveAccess() {
+        return new ValkeyMoveAccess(node, new ValkeyWriter(node, new LayoutCache(this), aofSyncer));
     }
 
     @Override
@@ -227,6 +237,7 @@ public final class ValkeyBackend implements StoreBackend {
 
     @Override
     public StoreScan openScan() {
+        getMoveAccess().readMark(0).checkReads();
         return ValkeyScan.openServer(node);
     }
 

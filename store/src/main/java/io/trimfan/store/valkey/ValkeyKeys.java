@@ -45,6 +45,9 @@ final class ValkeyKeys {
     /** Exists while the store has a {@link io.trimfan.store.backend.WriteFence}. */
     static final byte[] FENCE = encodeText("trimfan:fence:v1");
 
+    /** The encoded {@link io.trimfan.core.change.MoveMark}. */
+    static final byte[] MOVE_MARK = encodeText("trimfan:move:v1");
+
     /** See {@link io.trimfan.store.FeatureStore#fetchStoreId}. */
     static final byte[] STORE_ID = encodeText("trimfan:id:v1");
 

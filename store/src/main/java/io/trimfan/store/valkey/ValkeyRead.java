@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.output.CommandOutput;
+import io.lettuce.core.output.ValueListOutput;
 import io.lettuce.core.protocol.AsyncCommand;
 import io.lettuce.core.protocol.Command;
 import io.lettuce.core.protocol.CommandArgs;
@@ -16,6 +17,7 @@ import io.lettuce.core.protocol.CommandType;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.StoreBackend.EncodedRows;
 import io.trimfan.store.valkey.ValkeyNode.Purpose;
@@ -93,7 +95,8 @@ final class ValkeyRead {
                 scope, ids, node.isRebuildable(), node.getHistory().getRequiredEpoch());
         long startNanos = System.nanoTime();
         Supplier<CompletableFuture<Void>> read = () -> node.getProvenConnection(purpose)
-                .thenCompose(connection -> attempt.readServer(connection, node::requestPoll));
+                .thenCompose(connection ->
+                        attempt.readServer(connection, node.getMonitor().hasMoveMark(), node::requestPoll));
         // A server that closes its idle connections fails the first attempt and the hedge alike.
         CompletableFuture<Void> result = purpose == Purpose.READ
                 ? node.getReadWindow().submitRead(ids.length, read)
@@ -107,7 +110,7 @@ final class ValkeyRead {
     /** Blocks, and throws if the server refuses a command that every fetch sends. */
     static void checkReadable(ValkeyConnection connection) {
         try {
-            awaitResult(new ValkeyRead(Scope.USER, new long[1], false, 0).readServer(connection, () -> {}));
+            awaitResult(new ValkeyRead(Scope.USER, new long[1], false, 0).readServer(connection, false, () -> {}));
         } catch (TrimfanException e) {
             if (Throwables.getRootCause(e) instanceof RedisCommandExecutionException refusal) {
                 throw new TrimfanException(
@@ -120,13 +123,21 @@ final class ValkeyRead {
         }
     }
 
-    /** A demoted primary still answers reads, so each read asks for its role. */
-    private CompletableFuture<Void> readServer(ValkeyConnection connection, Runnable pollRequester) {
+    /** A demoted primary and a store that has moved still answer reads, so each read asks for the role, and during a move for its mark. */
+    private CompletableFuture<Void> readServer(
+            ValkeyConnection connection, boolean mayHaveMoved, Runnable pollRequester) {
         List<Integer> indexes = IntStream.range(0, keys.length).boxed().toList();
         List<AsyncCommand<byte[], byte[], ?>> commands = new ArrayList<>();
         Lists.partition(indexes, KEYS_PER_MGET).forEach(partition -> commands.add(createCommand(partition)));
         var role = new AsyncCommand<>(new Command<>(CommandType.HELLO, new PrimaryRoleOutput()));
         commands.add(role);
+        var mark = new AsyncCommand<>(new Command<>(
+                CommandType.MGET,
+                new ValueListOutput<>(ByteArrayCodec.INSTANCE),
+                new CommandArgs<>(ByteArrayCodec.INSTANCE).addKey(ValkeyKeys.MOVE_MARK)));
+        if (mayHaveMoved) {
+            commands.add(mark);
+        }
         connection.getChannel().dispatch(commands);
         return connection
                 .closeOnLoss(combineReplies(commands))
@@ -137,6 +148,9 @@ final class ValkeyRead {
                                 Code.UNAVAILABLE,
                                 "the feature store's server %s has become a replica",
                                 connection.getAddress());
+                    }
+                    if (mayHaveMoved) {
+                        MoveMark.decode(mark.resultNow().getFirst()).checkReads();
                     }
                 })
                 .thenCompose(_ -> checkNotFlushed(connection, pollRequester));

@@ -10,6 +10,7 @@ import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.async.RedisScriptingAsyncCommands;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.change.ChangeResult;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.store.backend.LayoutCache;
 import io.trimfan.store.backend.RowChange;
@@ -26,6 +27,7 @@ record ValkeyWriter(
         ValkeyNode node, LayoutCache layouts, @Nullable AofSyncer aofSyncer) {
     private static final byte[] SET_FENCE_SCRIPT = LuaScripts.loadScript("set-fence.lua");
     private static final byte[] REMOVE_FENCE_SCRIPT = LuaScripts.loadScript("remove-fence.lua");
+    private static final byte[] REPLACE_MARK_SCRIPT = LuaScripts.loadScript("replace-move-mark.lua");
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -33,7 +35,7 @@ record ValkeyWriter(
     private static final int FENCED_REPLICA_COUNT = Integer.MAX_VALUE;
 
     /** Blocks until every replica has {@code changes}. */
-    StoreBackend.Commit applyChanges(List<RowChange> changes) {
+    StoreBackend.Commit applyChanges(List<RowChange> changes, Runnable pauseListener) {
         WriteConnection server = connectPrimary();
         ServerInfo info = node.isRebuildable()
                 ? server.awaitReply(server.connection().fetchInfo())
@@ -45,9 +47,27 @@ record ValkeyWriter(
                 server.awaitReply(server.getCommands().hset(ValkeyKeys.LAYOUTS, field, layout.toJson()));
             }
         }
-        List<ChangeResult> results = new OptimisticWrite(server, layouts.createRule(), changes, info).applyChanges();
+        List<ChangeResult> results =
+                new OptimisticWrite(server, layouts.createRule(), changes, info, pauseListener).applyChanges();
         confirmCommit(server, info);
         return new StoreBackend.Commit(results, requestSync(server));
+    }
+
+    /** See {@link io.trimfan.store.backend.MoveAccess#replaceMark}. */
+    boolean replaceMark(MoveMark expected, MoveMark next) {
+        WriteConnection server = connectPrimary();
+        ServerInfo info = server.awaitReply(server.connection().fetchInfo());
+        boolean isReplaced = server.awaitReply(server.getCommands()
+                .<Boolean>eval(
+                        REPLACE_MARK_SCRIPT,
+                        ScriptOutputType.BOOLEAN,
+                        new byte[][] {ValkeyKeys.MOVE_MARK, ValkeyKeys.FENCE},
+                        expected.encode(),
+                        next.encode(),
+                        encodeText(next.stopsSourceWrites())));
+        confirmCommit(server, info);
+        awaitResult(requestSync(server));
+        return isReplaced;
     }
 
     /** See {@link ValkeyBackend#setFenced}. */

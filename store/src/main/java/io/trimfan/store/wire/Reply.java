@@ -7,6 +7,7 @@ import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.LiveRow;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.store.member.NodeStatus;
 import java.util.List;
@@ -47,6 +48,8 @@ public sealed interface Reply extends StoreMessage {
 
     /** {@code json} is null if the shard lacks the layout. */
     record Layout(byte @Nullable [] json) implements Reply {}
+
+    record Mark(MoveMark mark) implements Reply {}
 
     record Sample(List<EntityKey> keys) implements Reply {}
 

@@ -57,6 +57,11 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
         public static final int MIN_PROTOCOL_VERSION = 4;
     }
 
+    /** Reads about a megabyte of the first {@code keys} whole, once the replica has applied {@code minIndex}. The reply has absent ones too. */
+    record ReadEntities(long minIndex, List<EntityKey> keys) implements Request<Reply.ScanPage> {}
+
+    record ReadMoveMark(long minIndex) implements Request<Reply.Mark> {}
+
     /** Commits an encoded {@link io.trimfan.core.change.ChangeBatch}. */
     record Write(byte[] batch) implements Request<Reply.Committed> {}
 

@@ -12,6 +12,7 @@ import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
@@ -44,6 +45,8 @@ public final class StoreCodec {
     private static final int WRITE = 70;
     private static final int SCAN = 71;
     private static final int LIST_IDS = 72;
+    private static final int READ_ENTITIES = 73;
+    private static final int READ_MOVE_MARK = 74;
     private static final int PROBE = 80;
     private static final int SCAN_BY_IMPORTER = 81;
     private static final int FAILURE = 96;
@@ -57,6 +60,7 @@ public final class StoreCodec {
     private static final int CHANGES = 104;
     private static final int ROWS_WITH_TTLS = 105;
     private static final int STATUS_WITH_TIME = 106;
+    private static final int MARK = 107;
 
     private static final int MIN_BODY_CAPACITY = 2048;
     private static final List<Scope> SCOPES = List.of(Scope.USER, Scope.CANDIDATE);
@@ -122,6 +126,18 @@ public final class StoreCodec {
                 }
                 yield LIST_IDS;
             }
+            case Request.ReadEntities request -> {
+                writeList(body.writeLongLE(request.minIndex()), request.keys(), StoreCodec::writeKey);
+                yield READ_ENTITIES;
+            }
+            case Request.ReadMoveMark request -> {
+                body.writeLongLE(request.minIndex());
+                yield READ_MOVE_MARK;
+            }
+            case Reply.Mark reply -> {
+                writeBytes(body, reply.mark().encode());
+                yield MARK;
+            }
             case Request.Write write -> {
                 writeBytes(body, write.batch());
                 yield WRITE;
@@ -181,6 +197,9 @@ public final class StoreCodec {
                         new Reply.Failure(
                                 Code.TOO_LARGE, "a change would make a group or an entity exceed its size limit"),
                         protocolVersion);
+            case Reply.Committed commit
+            when protocolVersion < 5 && commit.outcomes().contains(ChangeOutcome.MOVED) ->
+                writeBody(body, new Reply.Failure(Code.FAILED_PRECONDITION, MoveMark.MOVED_MESSAGE), protocolVersion);
             case Reply.Committed commit -> {
                 List<ChangeResult> results =
                         protocolVersion < 4 ? Lists.transform(commit.outcomes(), ChangeResult::of) : commit.results();
@@ -224,6 +243,9 @@ public final class StoreCodec {
                         body.readLongLE(),
                         SCOPES.get(body.readByte()),
                         body.isReadable() ? Long.valueOf(body.readLongLE()) : null);
+            case READ_ENTITIES -> new Request.ReadEntities(body.readLongLE(), readList(body, StoreCodec::readKey));
+            case READ_MOVE_MARK -> new Request.ReadMoveMark(body.readLongLE());
+            case MARK -> new Reply.Mark(MoveMark.decode(readBytes(body)));
             case WRITE -> new Request.Write(readBytes(body));
             case SCAN, SCAN_BY_IMPORTER -> new Request.Scan(type == SCAN_BY_IMPORTER);
             case PROBE -> new StoreMessage.Probe();

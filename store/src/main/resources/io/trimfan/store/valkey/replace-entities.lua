@@ -2,6 +2,7 @@
 --
 -- KEYS[1]  the sorted set of row keys by expiry time
 -- KEYS[2]  the key that exists while the store is fenced. The result is then empty.
+-- KEYS[3]  the mark of a move. The result is also empty while its first byte is that of PAUSED or MOVED.
 --          Then per entity: the keys of its row, its metadata and its lease.
 -- ARGV[1]  the writer's ticket, a number that is lower for a commit that began earlier
 -- ARGV[2]  the duration of a lease in milliseconds
@@ -16,6 +17,7 @@
 -- never elapses, because the row's key holds all groups. Its size tells it from any other time to live, and it counts under every
 -- policy, since that may have changed. See read-entities.lua.
 local NEVER_MILLIS = '9000000000000000'
+local PAUSED, MOVED = 2, 3
 local evicts = ARGV[3] == 'true'
 
 local function deleteOrphan(key, otherKey)
@@ -32,13 +34,14 @@ local function storeValue(key, old, new)
   end
 end
 
-if redis.call('EXISTS', KEYS[2]) == 1 then
+local phase = string.byte(redis.call('GET', KEYS[3]) or '')
+if redis.call('EXISTS', KEYS[2]) == 1 or phase == PAUSED or phase == MOVED then
   return {}
 end
 
 local replaced = {}
 for i = 1, (#ARGV - 3) / 5 do
-  local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i, 3 * i + 2)
+  local rowKey, metadataKey, leaseKey = unpack(KEYS, 3 * i + 1, 3 * i + 3)
   local oldHeader, oldMetadata, row, metadata, expiry = unpack(ARGV, 5 * i - 1, 5 * i + 3)
   deleteOrphan(rowKey, metadataKey)
   deleteOrphan(metadataKey, rowKey)

@@ -140,7 +140,8 @@ class ShardWriterTest {
                 null);
         pool.refreshConnections();
         scheduler.advanceToMillis(0);
-        return new ShardWriter(0, pool, scheduler).commitBatches(List.of(new ShardWriter.Batch(List.of(), List.of())));
+        return new ShardWriter(0, pool, scheduler, 1, () -> {})
+                .commitBatches(List.of(new ShardWriter.Batch(List.of(), List.of())));
     }
 
     private void sendReply(Envelope request, Reply reply) {

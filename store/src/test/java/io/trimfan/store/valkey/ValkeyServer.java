@@ -30,7 +30,7 @@ public final class ValkeyServer implements AutoCloseable {
     private final int port;
     private Process process;
 
-    ValkeyServer(Path directory, String... arguments) throws IOException {
+    public ValkeyServer(Path directory, String... arguments) throws IOException {
         port = findFreePort();
         logFile = Files.createDirectories(directory).resolve("server.log");
         command.addAll(List.of(findExecutable().toString(), "--port", Integer.toString(port)));
@@ -63,7 +63,7 @@ public final class ValkeyServer implements AutoCloseable {
         return port;
     }
 
-    String getUri() {
+    public String getUri() {
         return "valkey://127.0.0.1:" + port;
     }
 

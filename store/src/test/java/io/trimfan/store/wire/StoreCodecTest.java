@@ -12,6 +12,7 @@ import io.trimfan.core.change.ChangeResult;
 import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
@@ -129,6 +130,9 @@ final class StoreCodecTest {
                 new Request.SampleIds(Scope.CANDIDATE, (int) number),
                 new Request.Write(bytes),
                 new Request.ListIds(number, Scope.CANDIDATE, flag ? null : Long.valueOf(number)),
+                new Request.ReadEntities(number, keys),
+                new Request.ReadMoveMark(number),
+                new Reply.Mark(new MoveMark(MoveMark.Phase.MOVED, number, ~number, 1, 2, List.of(number, 3L))),
                 new Request.Scan(false),
                 new Request.Scan(true),
                 new StoreMessage.Probe(),

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 /** Checks that reads continue and writes resume, wherever no fault excuses a failure. */
 final class AvailabilityCheck {
     private static final long MAX_WRITE_STALL_NANOS = SECONDS.toNanos(3);
+    private static final long MAX_MOVE_STALL_NANOS = SECONDS.toNanos(2);
 
     /** The time from a probe's first write after an acknowledgement until its next acknowledgement. */
     record Stall(String root, int shard, long startNanos, long endNanos) {
@@ -71,9 +72,17 @@ final class AvailabilityCheck {
                                     describeFailure(failedReads.getFirst()),
                                     describeFailure(failedReads.getLast()))));
         }
-        findStallsOver(MAX_WRITE_STALL_NANOS)
+        findStallsOver(MAX_MOVE_STALL_NANOS)
+                .filter(stall -> stall.getNanos() > MAX_WRITE_STALL_NANOS || isDuringMoveAlone(stall))
                 .forEach(stall -> violations.add(new Violation(StorePromise.WRITES_RESUME, stall.toString())));
         return violations;
+    }
+
+    private boolean isDuringMoveAlone(Stall stall) {
+        return history.isHealthy(stall.root, stall.startNanos, stall.endNanos)
+                && history.faults().stream()
+                        .anyMatch(fault ->
+                                fault.severity() == Severity.MOVE && fault.overlaps(stall.startNanos, stall.endNanos));
     }
 
     Stream<Stall> findStallsOver(long nanos) {

@@ -2,6 +2,7 @@ package io.trimfan.systemtest.storecheck;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.systemtest.blackbox.Commands;
 import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.storecheck.Network.Host;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -30,9 +32,17 @@ record IsolatedCluster(
     private static final int PORT = 7100;
     private static final int ADMIN_PORT = 7103;
 
-    /** With {@code isRedundant}, any one leaf or registry member may stop. */
+    /**
+     * With {@code isRedundant}, any one leaf or registry member may stop.
+     *
+     * @param uriSelector returns the URI of the cluster's store, given that of {@code store}
+     */
     static IsolatedCluster start(
-            Installation installation, int shardCount, IntFunction<String> storeOptions, boolean isRedundant) {
+            Installation installation,
+            int shardCount,
+            IntFunction<String> storeOptions,
+            boolean isRedundant,
+            UnaryOperator<String> uriSelector) {
         Network network = new Network();
         Path clusterFile = installation.directory().resolve("cluster.yaml");
         Path credentialsFile = installation.getCredentialsFile();
@@ -63,8 +73,9 @@ record IsolatedCluster(
                 .collect(joining(","));
         store.waitUntilHealthy();
 
+        String storeUri = uriSelector.apply(store.getUri());
         List<NodeProcess> scoringNodes =
-                startScoringNodes(installation, network, registry, store.getUri(), isRedundant ? 2 : 1);
+                startScoringNodes(installation, network, registry, storeUri, isRedundant ? 2 : 1);
         List<NodeProcess> roots = scoringNodes.subList(0, ClusterAccess.ROOTS.size());
         List<NodeProcess> leaves = scoringNodes.subList(roots.size(), scoringNodes.size());
         List<String> rootAddresses =
@@ -74,7 +85,7 @@ record IsolatedCluster(
                 Map.ofEntries(
                         Map.entry("format_version", 1),
                         Map.entry("registry", registry),
-                        Map.entry("feature_store", store.getUri()),
+                        Map.entry("feature_store", storeUri),
                         Map.entry("roots", rootAddresses),
                         Map.entry("credentials", credentialsFile.toString())));
         ClusterAccess access = new ClusterAccess(
@@ -84,6 +95,24 @@ record IsolatedCluster(
                 JsonText.readFile(credentialsFile),
                 rootAddresses);
         return new IsolatedCluster(network, store, foreignStore, registryMembers, roots, leaves, access);
+    }
+
+    /** Starts a publisher on the store of {@code cluster.yaml}, so that the leaves hold the rows. */
+    NodeProcess startPublisher(Installation installation) {
+        JsonNode clusterFile = JsonText.readFile(access.clusterFile());
+        Host host = network.addHost();
+        String command =
+                "publisher --id=publisher --advertise=%s --threads=1 --port=%d --admin-port=%d --registry=%s --feature-store=%s"
+                        .formatted(
+                                host.address(),
+                                PORT,
+                                ADMIN_PORT,
+                                clusterFile.required("registry").asText(),
+                                clusterFile.required("feature_store").asText());
+        NodeProcess publisher = new NodeProcess(installation, "publisher", host, ADMIN_PORT, command);
+        publisher.start();
+        publisher.waitForEndpoint("/health/ready");
+        return publisher;
     }
 
     /** Restarts the audit root, and lets it reach only the replica with {@code replicaIndex} of each shard. */

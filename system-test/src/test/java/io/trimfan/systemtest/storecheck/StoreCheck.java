@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -54,6 +55,13 @@ public final class StoreCheck implements Callable<Integer> {
             description = "Starts with this executable, and upgrades each node in place of the schedules.")
     private Path earlierExecutable;
 
+    @Option(
+            names = "--move-from",
+            paramLabel = "KIND",
+            description =
+                    "Starts on a store of this kind, and moves it online with a kill at every step, in place of the schedules: ${COMPLETION-CANDIDATES}.")
+    private OnlineMoves.SourceKind moveSourceKind;
+
     @Option(names = "--output", paramLabel = "DIRECTORY", description = "Receives a directory with logs and histories.")
     private Path outputDirectory = Path.of("target");
 
@@ -82,6 +90,9 @@ public final class StoreCheck implements Callable<Integer> {
         Path directory = Files.createTempDirectory(
                 Files.createDirectories(outputDirectory.toAbsolutePath()), "store-check-" + seed + "-");
         System.out.println("The output directory is " + directory);
+        if (moveSourceKind != null) {
+            return OnlineMoves.runCheck(new Installation(executable, directory), moveSourceKind, deadlineMillis, seed);
+        }
         StoreHistory history = new StoreHistory(shardCount);
         if (external != null) {
             return external.runCheck(
@@ -96,7 +107,8 @@ public final class StoreCheck implements Callable<Integer> {
                 new Installation(isUpgrade ? earlierExecutable : executable, directory),
                 shardCount,
                 isUpgrade ? _ -> "" : this::formatStoreOptions,
-                isUpgrade);
+                isUpgrade,
+                UnaryOperator.identity());
         CheckRun run = new CheckRun(cluster.access(), history, deadlineMillis, seed);
         StatusCheck statusCheck = new StatusCheck(cluster, run::addViolation);
         run.setEarlierRuleAllowed(isUpgrade);

@@ -51,6 +51,8 @@ record StoreHistory(int shardCount, Queue<Change> changes, Queue<Exchange> excha
     enum Severity {
         /** One node, or a planned change: no read fails, and writes resume within 3 s. */
         SINGLE,
+        /** An online move, also one that is killed: no read fails, changes are used within 2 s, and writes pause for at most 2 s. */
+        MOVE,
         /** A shard has no majority, but a replica is reachable: its writes may fail, and its reads of stored rows may not. */
         MAJORITY,
         /** Several nodes of one shard: its reads and writes may fail. */
@@ -81,7 +83,7 @@ record StoreHistory(int shardCount, Queue<Change> changes, Queue<Exchange> excha
 
         boolean excusesWrite(String root, int shard) {
             return switch (severity) {
-                case SINGLE -> false;
+                case SINGLE, MOVE -> false;
                 case MAJORITY, SHARD -> shard == target;
                 case STORE, ROOT -> affectsRoot(root);
             };
@@ -102,7 +104,10 @@ record StoreHistory(int shardCount, Queue<Change> changes, Queue<Exchange> excha
     }
 
     boolean isHealthy(String root, long fromNanos, long toNanos) {
-        return faults.stream().noneMatch(fault -> fault.affectsRoot(root) && fault.overlaps(fromNanos, toNanos));
+        return faults.stream()
+                .noneMatch(fault -> fault.severity != Severity.MOVE
+                        && fault.affectsRoot(root)
+                        && fault.overlaps(fromNanos, toNanos));
     }
 
     /** Returns a value of {@link System#nanoTime} as the time of day in UTC, for comparison with the nodes' logs. */

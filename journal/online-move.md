@@ -1,0 +1,35 @@
+# Moving the feature store online
+
+**Problem.** `features copy` fenced its source for the whole copy, about half an hour for 50 million small rows, and then every root needed a restart.
+While a copy was recorded, a root stopped scoring after 4.5 s without the registry, since only the registry could tell it that the source was outdated.
+
+## Design
+
+Each shard of both stores has a `MoveMark`, which changes only by compare-and-set and so orders with the writes.
+
+| Question | Choice | Why not the alternative |
+| --- | --- | --- |
+| Who tells a reader that the source is outdated | The source. It refuses reads and proofs before the target takes a write. | The registry would be on the request path, and a root that is cut off would have to stop. |
+| Who tells it where the rows are | The registry, long before the switch | A URI in the source would let whoever can write to a Valkey server collect the roots' tokens. |
+| Where the move is decided | In the mark of the source's first shard | Roots cannot write the registry, so they could not end the pause of a killed command. |
+| What ends the pause of a killed command | A writer that has waited for the pause's timeout. It aborts the attempt, or finishes a decided move. | A fence that expires by itself can expire on one shard after another has moved. |
+| What a paused write does | Waits. The shard's refusal takes no sequence, so later batches wait behind it. | A failure makes every client retry. A retry of a whole call applies part of it twice, around another client's write. |
+| What a write does after the move | Each change gets the outcome `MOVED`, and `MovingWriter` sends only those to the target, in order. | The same |
+| How changes are followed | The feed names keys, and the command copies each whole entity as it is then. | Dual writes need every writer to agree on an order. Replaying changes would restart their TTLs, and Valkey has no log. |
+| Changes that no read sees, such as a held update | A marked source reports them too. | Always reporting them makes roots read rows again for nothing. |
+| The first copy | A listing of keys, through the same routine as the changes | A scan pins a snapshot for hours, fails with its node, and can overwrite a newer copy with an older one. |
+| Verification | Both directions before the pause. A difference counts only if the feed does not name the entity. | A digest needs both stores to stand still. |
+| A replica of the target that lags | The mark `MOVED` has the target's log indexes, which every read then requires. | Its age would say that it is fresh, although it lacks the last changes of the source. |
+| Two commands at once | The target takes replacements only from the client in its mark. | A suspended command would write an old entity after the switch. |
+
+**Caches and resident rows survive.** A node subscribes to the target before the switch, and `FeedBridge` holds what that feed names. The target's feed names every change of the source too, once it is
+copied, so at the switch the held changes cover whatever the source's feed had not delivered. The proofs then have no gap. The process keeps the source's shard count, and each of those shards gets the
+common proof of the target's shards that overlap it. The alternative was to rebuild the caches' and the publisher's state for another count while they run. The cost is less isolation until the next restart.
+
+**The target is always a replicated store.** SQLite and Valkey as targets would each need the owner check, and Valkey a witness that starts in a running root. `features copy` remains for them, with its
+rule of 4.5 s: its source does not know of the switch.
+
+## What failed
+
+- Every Valkey fetch first read the mark too. That was a third more bytes for a fetch of one row, and 1,024 of them then filled a paused server's receive window, which `ValkeyStoreTest` noticed.
+  Now the monitor's poll looks for a mark, and fetches read it only while there is one. A move marks its source for longer than a proof lasts before it can switch.
