@@ -44,6 +44,16 @@ public final class HedgePolicy {
     }
 
     /**
+     * Takes the place of {@link #recordCall} if peers report how long a call waited for them. The share of calls that need not wait is the
+     * share of the peers' time that is free, and only those earn credits. So all callers' hedges together use a fraction of the spare capacity.
+     */
+    public void recordAnswer(long queueNanos) {
+        if (queueNanos < PeerMonitor.NOISE_NANOS) {
+            recordCall();
+        }
+    }
+
+    /**
      * Returns the age at which a call is hedged, which is at most half of {@code timeoutNanos}.
      *
      * @param alternativeLatencyNanos the expected latency of the peer that would get the hedge. A call waits twice as long,

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Estimates from one peer's requests and answers how soon it answers, whether it has spare capacity, and whether it has failed. Each
+ * Estimates from one peer's requests and answers how soon it answers, and whether it has failed. Each
  * recorded request must be ended by exactly one answer, in any order. Thread-safe: every method holds the monitor.
  */
 public final class PeerMonitor {
@@ -17,13 +17,15 @@ public final class PeerMonitor {
     /** Shorter delays are scheduling noise. */
     static final long NOISE_NANOS = MILLISECONDS.toNanos(2);
 
-    /** A queue that has not emptied for this long is a lack of capacity, and not a burst or a pause. */
-    static final long STANDING_QUEUE_NANOS = MILLISECONDS.toNanos(200);
-
     private static final int SUSPECT_LATENCY_FACTOR = 3;
 
-    /** A sample moves an average by this share of their difference. */
-    private static final double SAMPLE_WEIGHT = 1.0 / 8;
+    /** A call is hedged once another peer would have answered it this many times over. */
+    private static final int HEDGE_LATENCY_FACTOR = 2;
+
+    // A sample moves an average by this share of their difference. A queue changes within a few calls, so the choice
+    // needs a short memory.
+    private static final double USUAL_WEIGHT = 1.0 / 8;
+    private static final double RECENT_WEIGHT = 1.0 / 4;
 
     private int pendingCount;
 
@@ -38,12 +40,7 @@ public final class PeerMonitor {
 
     private double recentLatencyNanos;
     private double serviceNanos;
-
-    /** Whether the latest call waited in the peer's queue, as has every call since {@code queueStartNanos}. */
-    private boolean queueing;
-
-    private long queueStartNanos;
-    private long queueEndNanos;
+    private long latestLatencyNanos;
 
     public PeerMonitor(long nowNanos) {
         lastActivityNanos = nowNanos;
@@ -65,24 +62,21 @@ public final class PeerMonitor {
         // A stall shows as silence while it lasts, and must not keep the peer unused long after it.
         double latencyNanos = Math.min(
                 (double) (nowNanos - sentNanos), Math.max((double) MIN_SUSPECT_SILENCE_NANOS, 2 * usualLatencyNanos));
-        usualLatencyNanos += SAMPLE_WEIGHT * (latencyNanos - usualLatencyNanos);
-        recentLatencyNanos += SAMPLE_WEIGHT * (latencyNanos - recentLatencyNanos);
+        latestLatencyNanos = nowNanos - sentNanos;
+        usualLatencyNanos += USUAL_WEIGHT * (latencyNanos - usualLatencyNanos);
+        recentLatencyNanos += RECENT_WEIGHT * (latencyNanos - recentLatencyNanos);
         recordUntimedAnswer(nowNanos);
     }
 
-    /** Records what the peer reports of one call: how long it waited behind all callers' work, and how long its own work took. */
-    public synchronized void recordLoad(long callQueueNanos, long callServiceNanos, long nowNanos) {
-        serviceNanos += SAMPLE_WEIGHT * ((double) callServiceNanos - serviceNanos);
-        if (!queueing || nowNanos - queueEndNanos > IDLE_HALF_LIFE_NANOS) {
-            queueStartNanos = nowNanos;
-        }
-        queueing = callQueueNanos > NOISE_NANOS;
-        queueEndNanos = nowNanos;
+    /** Records how long the peer reports that its own work on one call took. */
+    public synchronized void recordServiceTime(long callServiceNanos) {
+        serviceNanos += RECENT_WEIGHT * ((double) callServiceNanos - serviceNanos);
     }
 
-    /** Records the answer to a heartbeat, which takes no service time. */
+    /** Records the answer to a heartbeat, which takes no service time. It replaces the estimate, which is outdated or that of a stall. */
     public synchronized void recordProbeAnswer(long sentNanos, long nowNanos) {
-        recentLatencyNanos += SAMPLE_WEIGHT * ((double) (nowNanos - sentNanos) + serviceNanos - recentLatencyNanos);
+        latestLatencyNanos = nowNanos - sentNanos + (long) serviceNanos;
+        recentLatencyNanos = (double) latestLatencyNanos;
         recordUntimedAnswer(nowNanos);
     }
 
@@ -96,6 +90,12 @@ public final class PeerMonitor {
     /** Records that the peer is working on a long call. That defers its suspicion, but its latency estimate keeps growing. */
     public synchronized void recordProgress(long nowNanos) {
         lastProgressNanos = nowNanos;
+    }
+
+    /** Whether the latest answer ended a stall. Probes can then find the peer's recovery without delaying a call. */
+    public synchronized boolean hasStalled() {
+        return latestLatencyNanos
+                >= Math.max(MIN_SUSPECT_SILENCE_NANOS, (long) (SUSPECT_LATENCY_FACTOR * usualLatencyNanos));
     }
 
     public synchronized int getPendingCount() {
@@ -118,21 +118,24 @@ public final class PeerMonitor {
     }
 
     /**
-     * Returns the cost of a call for {@link PeerSelector}. It grows with the cube of the expected wait, because the share of late calls
-     * grows much faster than the mean.
+     * Returns the cost of a call for {@link PeerSelector}: the expected wait times the calls in flight, to the fourth power, because the share of
+     * late calls grows much faster than the mean. The call's own service time is left out, so that a peer whose work differs, such as a
+     * canary, keeps its share. See journal/replica-cost.md.
      */
     public synchronized double computeCost(long nowNanos) {
         double waitNanos = NOISE_NANOS
                 + Math.max(0, (double) estimateLatencyNanos(nowNanos) - serviceNanos)
                 + pendingCount * serviceNanos;
-        return (1 + pendingCount) * waitNanos * waitNanos * waitNanos;
+        double load = (1 + pendingCount) * waitNanos;
+        return (load * load) * (load * load);
     }
 
-    /** Whether the peer reports a standing queue, so that an extra call would only delay another caller's. */
-    public synchronized boolean isSaturated(long nowNanos) {
-        return queueing
-                && queueEndNanos - queueStartNanos >= STANDING_QUEUE_NANOS
-                && nowNanos - queueEndNanos <= IDLE_HALF_LIFE_NANOS;
+    /**
+     * Whether this peer should get the hedge of a call that another has left unanswered for {@code ageNanos}. A delay that the peers share
+     * thus causes no hedges, however many callers they have.
+     */
+    public synchronized boolean acceptsHedge(long ageNanos, long nowNanos) {
+        return ageNanos >= HEDGE_LATENCY_FACTOR * estimateLatencyNanos(nowNanos);
     }
 
     /**

@@ -16,7 +16,7 @@ public final class PeerSelector<P> {
      */
 
     /** Multiplies the cost of a peer in another zone, which is as likely as a local one that takes three times as long. */
-    public static final double REMOTE_ZONE_COST_FACTOR = 27;
+    public static final double REMOTE_ZONE_COST_FACTOR = 81;
 
     private final long seed;
     private @Nullable P selection;
@@ -28,7 +28,7 @@ public final class PeerSelector<P> {
         this.seed = seed;
     }
 
-    /** {@code key} distinguishes {@code peer} from the other candidates, as an index or a hash of its ID does. {@code cost} is positive. */
+    /** {@code key} distinguishes {@code peer} from the other candidates, as an index or a hash of its ID does. */
     public void addCandidate(P peer, long key, int rank, double cost) {
         if (rank > selectionRank) {
             return;

@@ -40,6 +40,16 @@ class HedgePolicyTest {
         assertThat(acquireAllHedges()).isGreaterThan(HedgePolicy.DEFAULT_MAX_SAVED_HEDGE_COUNT / 2);
     }
 
+    @Test
+    void onlyCallsThatFoundNoQueueEarnCredits() {
+        assertThat(acquireAllHedges()).isPositive();
+        IntStream.range(0, 1000).forEach(_ -> policy.recordAnswer(PeerMonitor.NOISE_NANOS));
+        assertThat(acquireAllHedges()).isZero();
+
+        IntStream.range(0, HedgePolicy.DEFAULT_CALLS_PER_HEDGE).forEach(_ -> policy.recordAnswer(0));
+        assertThat(acquireAllHedges()).isEqualTo(1);
+    }
+
     private long acquireAllHedges() {
         return IntStream.range(0, 1000).filter(_ -> policy.tryAcquireHedge()).count();
     }

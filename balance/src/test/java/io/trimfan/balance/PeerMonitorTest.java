@@ -29,7 +29,12 @@ class PeerMonitorTest {
         long stallNanos = MILLISECONDS.toNanos(400);
         monitor.recordRequest(0);
         monitor.recordAnswer(0, stallNanos);
-        assertThat(monitor.estimateLatencyNanos(stallNanos)).isEqualTo(MIN_SUSPECT_SILENCE_NANOS / 8);
+        assertThat(monitor.estimateLatencyNanos(stallNanos)).isEqualTo(MIN_SUSPECT_SILENCE_NANOS / 4);
+        assertThat(monitor.hasStalled()).isTrue();
+
+        monitor.recordRequest(stallNanos);
+        monitor.recordProbeAnswer(stallNanos, stallNanos);
+        assertThat(monitor.hasStalled()).isFalse();
     }
 
     @Test
@@ -50,10 +55,9 @@ class PeerMonitorTest {
     @Test
     void probesLowerTheEstimateButNotTheUsualLatency() {
         long nowNanos = recordSlowCalls();
-        for (int count = 0; count < 20; count++) {
-            monitor.recordRequest(nowNanos);
-            monitor.recordProbeAnswer(nowNanos, nowNanos);
-        }
+        assertThat(monitor.hasStalled()).isFalse();
+        monitor.recordRequest(nowNanos);
+        monitor.recordProbeAnswer(nowNanos, nowNanos);
         assertThat(monitor.estimateLatencyNanos(nowNanos)).isLessThan(LATENCY_NANOS / 10);
         monitor.recordRequest(nowNanos);
         assertThat(monitor.isSuspected(nowNanos + 2 * LATENCY_NANOS)).isFalse();
@@ -84,7 +88,7 @@ class PeerMonitorTest {
         for (long sentNanos = 0; sentNanos < nowNanos; sentNanos += LATENCY_NANOS) {
             slowModel.recordRequest(sentNanos);
             slowModel.recordAnswer(sentNanos, sentNanos + LATENCY_NANOS);
-            slowModel.recordLoad(0, LATENCY_NANOS, sentNanos + LATENCY_NANOS);
+            slowModel.recordServiceTime(LATENCY_NANOS);
         }
         double idleCost = new PeerMonitor(nowNanos).computeCost(nowNanos);
 
@@ -95,19 +99,10 @@ class PeerMonitorTest {
     }
 
     @Test
-    void peerIsSaturatedFromAStandingQueueUntilItEmptiesOrTheReportIsOutdated() {
-        long standingNanos = PeerMonitor.STANDING_QUEUE_NANOS;
-        monitor.recordLoad(LATENCY_NANOS, 0, 0);
-        monitor.recordLoad(LATENCY_NANOS, 0, standingNanos - 1);
-        assertThat(monitor.isSaturated(standingNanos)).isFalse();
-
-        monitor.recordLoad(LATENCY_NANOS, 0, standingNanos);
-        assertThat(monitor.isSaturated(standingNanos)).isTrue();
-        assertThat(monitor.isSaturated(standingNanos + 2 * IDLE_HALF_LIFE_NANOS))
-                .isFalse();
-
-        monitor.recordLoad(0, 0, standingNanos);
-        assertThat(monitor.isSaturated(standingNanos)).isFalse();
+    void peerAcceptsAHedgeAfterTwiceItsLatency() {
+        long nowNanos = recordSlowCalls();
+        assertThat(monitor.acceptsHedge(2 * LATENCY_NANOS - 10, nowNanos)).isFalse();
+        assertThat(monitor.acceptsHedge(2 * LATENCY_NANOS, nowNanos)).isTrue();
     }
 
     /** Returns the time of the last answer. */

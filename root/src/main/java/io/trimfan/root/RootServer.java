@@ -97,6 +97,7 @@ public final class RootServer implements AutoCloseable {
                 .toList();
         settings = new EngineSettings(
                 node.id(),
+                node.zone(),
                 node.credentials(),
                 (long) options.cacheMegabytes() << 20,
                 options.trimming(),

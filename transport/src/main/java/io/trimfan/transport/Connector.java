@@ -19,6 +19,11 @@ public interface Connector {
         lastSends.run();
     }
 
+    /** Runs {@code sends}. Its frames leave after the thread's other tasks that are due, in the same writes as theirs. */
+    default void deferWritesPastDueTasks(Runnable sends) {
+        sends.run();
+    }
+
     /** Runs {@code sends}, and returns once its frames are sent or queued. Other threads may write them meanwhile. */
     default void sendConcurrently(Runnable sends) {
         sends.run();

@@ -61,8 +61,8 @@ final class Attempt implements AttemptListener {
         this.listener = listener;
     }
 
-    /** {@code startNanos} is when the selection of the form began. */
-    void start(long startNanos) {
+    /** {@code startNanos} is when the selection of the form began. Unless the frame {@code expires}, the leaf scores it however late it is. */
+    void start(long startNanos, boolean expires) {
         context.engine()
                 .metrics()
                 .getVersionMetrics(target.model(), target.version())
@@ -74,9 +74,6 @@ final class Attempt implements AttemptListener {
                             form,
                             rows,
                             context.engine().view().getUnionSignature());
-            // A failover may follow a step of this root's clock, after which every leaf takes a fresh frame for
-            // expired.
-            boolean expires = kind != AttemptKind.FAILOVER;
             frame = context.frames()
                     .sendFrame(connection, target, body, account.isFirstRouting(), expires, startNanos, this);
             // Resends and failovers follow a fault, which the bound on bytes leaves out.

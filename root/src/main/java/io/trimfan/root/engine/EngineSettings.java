@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import io.trimfan.node.Credentials;
+import io.trimfan.root.replica.ReplicaOrder;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of a {@link ScoringEngine}.
@@ -17,6 +19,7 @@ import java.time.Duration;
  */
 public record EngineSettings(
         String rootId,
+        @Nullable String zone,
         Credentials credentials,
         long cacheBytes,
         boolean trimming,
@@ -26,10 +29,10 @@ public record EngineSettings(
     public static final int DEFAULT_MAX_BATCH_WAIT_MILLIS = 15;
     public static final Duration DEFAULT_MAX_BATCH_WAIT = Duration.ofMillis(DEFAULT_MAX_BATCH_WAIT_MILLIS);
 
-    /** Returns the number that ends the root's ID, as in a StatefulSet's pod names, or else a hash of the ID. */
-    int getRootOrdinal() {
+    /** The root's ordinal is the number that ends its ID, as in a StatefulSet's pod names, or else a hash of the ID. */
+    ReplicaOrder getReplicaOrder() {
         String digits = rootId.substring(
                 CharMatcher.inRange('0', '9').trimTrailingFrom(rootId).length());
-        return requireNonNullElse(Ints.tryParse(digits), rootId.hashCode()) & 0xffff;
+        return new ReplicaOrder(requireNonNullElse(Ints.tryParse(digits), rootId.hashCode()) & 0xffff, zone);
     }
 }

@@ -3,8 +3,8 @@ package io.trimfan.root.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.ImmutableLongArray;
+import io.trimfan.balance.HedgePolicy;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.root.metrics.AttemptKind;
 import io.trimfan.root.metrics.Stage;
@@ -90,14 +90,13 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
 
     @Override
     public void planSends(long batchSeed) {
-        long replicaSeed = input.replicaSeed().orElse(batchSeed);
         startNanos = getNanoTime();
         lastSendNanos = startNanos;
         pendingCount = targets.size();
         context.metrics().recordStage(Stage.BATCH, startNanos - readyNanos);
         for (PartitionTarget target : targets) {
             ReplicaSet replicas = worker.connections().getReplicaSet(target.partition());
-            calls.add(new PartitionCall(callContext, target, replicas, replicaSeed, this));
+            calls.add(new PartitionCall(callContext, target, replicas, batchSeed, this));
         }
         runStep(this::selectConnections);
     }
@@ -234,8 +233,11 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
             return;
         }
 
-        calls.forEach(call ->
-                call.hedgeIfLate(checkNanos, input.responseDueNanos() - startNanos, hasCapacity, isDelayShared));
+        long timeoutNanos = input.responseDueNanos() - startNanos;
+        // The checks of a batch are due together, so its hedges share their writes.
+        worker.connector()
+                .deferWritesPastDueTasks(() ->
+                        calls.forEach(call -> call.repeatIfLate(checkNanos, timeoutNanos, hasCapacity, isDelayShared)));
     }
 
     /**

@@ -2,14 +2,14 @@ package io.trimfan.root.engine;
 
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.fetch.RequiredGroups;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * What every frame of a fan-out has in common.
  *
  * @param groups the groups that the snapshot's rows were checked for
- * @param replicaSeed the random part of the choice of replicas, if it must not be the batch's
+ * @param plannedLeafIds by partition, the replicas that {@link ResidencyPlan} has chosen
  * @param resident the snapshot's candidates that the leaves hold
  * @param unfetched those of {@code resident} that were not fetched. Any other lacks its values only if their fetch has failed.
  * @param includesPaused whether {@link PausedLeafShare} has selected the request
@@ -21,7 +21,7 @@ record FanOutInput(
         long fetchNanos,
         long timeoutNanos,
         long responseDueNanos,
-        OptionalLong replicaSeed,
+        Map<String, String> plannedLeafIds,
         ResidentRows resident,
         ResidentRows unfetched,
         boolean includesPaused,

@@ -3,9 +3,8 @@ package io.trimfan.root.engine;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.trimfan.balance.PeerMonitor;
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.hedge.FailureDetector;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.canary.CallOutcome;
 import io.trimfan.root.metrics.AttemptKind;
@@ -20,6 +19,7 @@ import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.Message.ScoreReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts to get one partition's answer: the first, then resends, hedges and failovers. The first reply wins. */
@@ -52,6 +52,7 @@ final class PartitionCall implements Attempt.Listener {
     private long firstAttemptNanos;
     private int scoringNanos;
     private boolean hasFailedAttempt;
+    private boolean hasLostConnection;
     private @Nullable Reason failureReason;
     private int resendCount;
     private boolean done;
@@ -108,7 +109,12 @@ final class PartitionCall implements Attempt.Listener {
             failIfIdle(Reason.NO_MODEL);
             return null;
         }
-        LeafConnection connection = findConnection(nowNanos);
+        String plannedLeafId =
+                attempts.isEmpty() ? context.input().plannedLeafIds().get(target.partition()) : null;
+        LeafConnection planned = plannedLeafId == null
+                ? null
+                : findConnection(each -> each.getLeafId().equals(plannedLeafId) && !each.isEjected(nowNanos), nowNanos);
+        LeafConnection connection = planned != null ? planned : findConnection(_ -> true, nowNanos);
         if (connection == null) {
             failIfIdle(replicas.isCongested() ? Reason.OVERLOADED : reason);
         }
@@ -119,38 +125,45 @@ final class PartitionCall implements Attempt.Listener {
         return target.selectVersion(connection).signature();
     }
 
-    /** A hedge never leaves the user's version, because the late attempt may still answer. */
     void startAttempt(LeafConnection connection, AttemptKind kind) {
-        if (kind != AttemptKind.HEDGE || target.hasUserVersion(connection)) {
-            startAttempt(connection, kind, target.selectVersion(connection), false);
-        }
+        startAttempt(connection, kind, target.selectVersion(connection), false);
     }
 
     /**
-     * {@code timeoutNanos} is the time that the fan-out had at its start. A failover does not need {@code allowsHedge}.
+     * Fails over if the latest attempt's leaf is silent, and else hedges if it is late.
      *
+     * @param timeoutNanos the time that the fan-out had at its start
      * @param isDelayShared whether most partitions are as late, because of either the root's link or one failed machine
      */
-    void hedgeIfLate(long nowNanos, long timeoutNanos, boolean allowsHedge, boolean isDelayShared) {
+    void repeatIfLate(long nowNanos, long timeoutNanos, boolean allowsHedge, boolean isDelayShared) {
         Attempt latest = done ? null : findLatestPendingAttempt();
         if (latest == null) {
             return;
         }
-        LeafConnection other = findConnection(nowNanos);
-        if (other == null || other.isEjected(nowNanos)) {
-            return;
+        PeerMonitor monitor = latest.getConnection().getMonitor();
+        long ageNanos = nowNanos - latest.getFrame().sentNanos();
+        if (monitor.isSuspected(nowNanos, timeoutNanos)) {
+            // A backlog on the root's link delays the other replicas too.
+            long maxBacklogNanos = isDelayShared ? monitor.getSilenceNanos(nowNanos) / 2 : Long.MAX_VALUE;
+            repeatOnAny(AttemptKind.FAILOVER, other -> other.getBacklogNanos(nowNanos) <= maxBacklogNanos, nowNanos);
+        } else if (allowsHedge
+                && !isDelayShared
+                && ageNanos >= replicas.getHedgePolicy().getDelayNanos(0, timeoutNanos)) {
+            // A hedge never leaves the user's version, because the late attempt may still answer.
+            repeatOnAny(
+                    AttemptKind.HEDGE,
+                    other -> target.hasUserVersion(other)
+                            && other.getMonitor().acceptsHedge(ageNanos, nowNanos)
+                            && other.getByteBudget().hasSavings(getHedgeBytes(latest)),
+                    nowNanos);
         }
-        HedgePolicy policy = replicas.getHedgePolicy();
-        long delayNanos = policy.getDelayNanos(other.getDetector().estimateLatencyNanos(nowNanos), timeoutNanos);
+    }
 
-        FailureDetector detector = latest.getConnection().getDetector();
-        if (detector.isSuspected(nowNanos, timeoutNanos)) {
-            // A backlog on the root's link delays the other replica too.
-            if (!isDelayShared || 2 * other.getBacklogNanos(nowNanos) <= detector.getSilenceNanos(nowNanos)) {
-                startAttempt(other, AttemptKind.FAILOVER);
-            }
-        } else if (allowsHedge && !isDelayShared && nowNanos - latest.getFrame().sentNanos() >= delayNanos) {
-            startAttempt(other, AttemptKind.HEDGE);
+    private void repeatOnAny(AttemptKind kind, Predicate<LeafConnection> filter, long nowNanos) {
+        LeafConnection other =
+                findConnection(candidate -> !candidate.isEjected(nowNanos) && filter.test(candidate), nowNanos);
+        if (other != null) {
+            startAttempt(other, kind);
         }
     }
 
@@ -161,9 +174,7 @@ final class PartitionCall implements Attempt.Listener {
 
     @Override
     public void onFrameSent() {
-        if (context.input().routedPartitions().add(target.partition())) {
-            replicas.getHedgePolicy().recordCall();
-        }
+        context.input().routedPartitions().add(target.partition());
     }
 
     @Override
@@ -182,6 +193,7 @@ final class PartitionCall implements Attempt.Listener {
         }
         answerNanos = context.scheduler().getNanoTime();
         scoringNanos = reply.scoringNanos();
+        replicas.getHedgePolicy().recordAnswer(reply.queueNanos());
         result = frame.content()
                 .createResult(target.partition(), attempt.getConnection().getLeafId(), reply, modelSignature);
         context.engine()
@@ -220,7 +232,7 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         long nowNanos = context.getNanoTime();
-        LeafConnection other = findConnection(nowNanos);
+        LeafConnection other = findConnection(_ -> true, nowNanos);
         if (other != null
                 && !other.equals(attempt.getConnection())
                 && !other.isEjected(nowNanos)
@@ -237,6 +249,7 @@ final class PartitionCall implements Attempt.Listener {
     @Override
     public void onFailure(Reason reason) {
         hasFailedAttempt = true;
+        hasLostConnection |= reason == Reason.UNAVAILABLE;
         if (reason == Reason.DEADLINE_EXCEEDED || reason == Reason.PAYLOAD_TOO_LARGE) {
             failIfIdle(reason);
             return;
@@ -283,16 +296,20 @@ final class PartitionCall implements Attempt.Listener {
             firstAttemptNanos = startNanos;
         }
         attempts.add(attempt);
-        attempt.start(startNanos);
+        // A connection closes after a step of this root's clock, when every leaf takes a fresh frame for expired.
+        attempt.start(startNanos, /* expires= */ !hasLostConnection);
     }
 
-    private @Nullable LeafConnection findConnection(long nowNanos) {
-        return target.selectConnection(
-                replicas,
-                this::isEligible,
-                attempts.isEmpty(),
-                context.input().resident().getResidentCount() > 0,
-                context.input().includesPaused(),
+    private @Nullable LeafConnection findConnection(Predicate<LeafConnection> filter, long nowNanos) {
+        FanOutInput input = context.input();
+        boolean isFirstAttempt = attempts.isEmpty();
+        boolean prefersResident = input.resident().getResidentCount() > 0;
+        return replicas.selectConnection(
+                connection -> isEligible(connection) && filter.test(connection)
+                        ? target.rankConnection(
+                                connection, isFirstAttempt, prefersResident, input.includesPaused(), nowNanos)
+                        : ReplicaSet.INELIGIBLE,
+                /* prefersOwnZone= */ isFirstAttempt,
                 replicaSeed,
                 nowNanos);
     }
@@ -339,10 +356,12 @@ final class PartitionCall implements Attempt.Listener {
     }
 
     private boolean tryPayForHedge(ByteBudget.Account account) {
-        FrameSender.SentFrame frame = requireNonNull(findLatestPendingAttempt()).getFrame();
-        int requiredBytes = frame.content().requiredBytes();
-        return account.tryReserveFrame(requiredBytes, Math.min(frame.payloadSize(), requiredBytes))
+        return account.tryReserveFrame(0, getHedgeBytes(requireNonNull(findLatestPendingAttempt())))
                 && replicas.getHedgePolicy().tryAcquireHedge();
+    }
+
+    private static int getHedgeBytes(Attempt late) {
+        return Math.min(late.getFrame().payloadSize(), late.getFrame().content().requiredBytes());
     }
 
     private boolean isEligible(LeafConnection connection) {
@@ -356,9 +375,7 @@ final class PartitionCall implements Attempt.Listener {
             }
         }
         Announcement version = target.selectVersion(connection);
-        return attempts.size() < MAX_ATTEMPT_COUNT
-                && target.acceptsConnection(connection)
-                && isPermitted(connection, version.model(), version.version());
+        return attempts.size() < MAX_ATTEMPT_COUNT && isPermitted(connection, version.model(), version.version());
     }
 
     private boolean isPermitted(LeafConnection connection, String model, String version) {

@@ -5,7 +5,6 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.Topology;
-import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.canary.CanaryAssignment;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
@@ -16,8 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,61 +61,28 @@ record PartitionTarget(
     }
 
     /**
-     * Prefers a replica with the user's version, then one with a current version of the assigned model. Any other that {@code filter} admits comes last.
+     * Ranks a serving replica for {@link ReplicaSet#selectConnection}. The user's version comes first, then a current version of the assigned
+     * model. Within a version, a replica that answers comes first, and then one that holds the resident rows.
      *
-     * @param isFirstAttempt whether an ejected replica keeps that preference. Later attempts must reach one that answers.
-     * @param prefersResident whether, among replicas of equal preference, those that hold the resident rows come first
+     * @param isFirstAttempt whether an ejected replica keeps its version's preference. Later attempts must reach one that answers.
+     * @param prefersResident whether the request has resident rows
      * @param includesPaused see {@link LeafConnection#rankByMissingRows}
      */
-    @Nullable
-    LeafConnection selectConnection(
-            ReplicaSet replicas,
-            Predicate<LeafConnection> filter,
+    int rankConnection(
+            LeafConnection connection,
             boolean isFirstAttempt,
             boolean prefersResident,
             boolean includesPaused,
-            long seed,
             long nowNanos) {
-        List<Predicate<LeafConnection>> preferences = getUserVersion() == null
-                ? List.of(this::isUpToDate, _ -> true)
-                : List.of(this::hasUserVersion, this::isUpToDate, _ -> true);
-        ToIntFunction<LeafConnection> ranking = connection -> prefersResident
+        if (!acceptsConnection(connection)) {
+            return ReplicaSet.INELIGIBLE;
+        }
+        int versionRank = hasUserVersion(connection) ? 0 : isUpToDate(connection) ? 1 : 2;
+        int rowRank = prefersResident
                 ? connection.rankByMissingRows(selectVersion(connection).signature(), includesPaused, nowNanos)
                 : 0;
-        LeafConnection firstEjected = null;
-        for (Predicate<LeafConnection> preference : preferences) {
-            LeafConnection connection = replicas.selectConnection(filter.and(preference), ranking, seed, nowNanos);
-            if (connection != null && (isFirstAttempt || !connection.isEjected(nowNanos))) {
-                return connection;
-            }
-            firstEjected = firstEjected == null ? connection : firstEjected;
-        }
-        return firstEjected;
-    }
-
-    /**
-     * Returns those of {@code rows} that every replica has which may get the request's first frame, or with {@code includesAll} any
-     * later one. A replica without tables does not count, because it needs the values of every row.
-     */
-    ResidentRows retainHeldRows(
-            ResidentRows rows, ReplicaSet replicas, boolean includesAll, boolean includesPaused, long nowNanos) {
-        List<LeafConnection> connections = replicas.listConnectionsIfLagging();
-        LeafConnection selected = connections.isEmpty()
-                ? null
-                : selectConnection(replicas, this::acceptsConnection, true, true, includesPaused, 0, nowNanos);
-        if (selected == null) {
-            return rows;
-        }
-        int selectedRank = selected.rankByMissingRows(selectVersion(selected).signature(), includesPaused, nowNanos);
-        int maxRank = includesAll ? Math.max(1, selectedRank) : selectedRank;
-        ResidentRows held = rows;
-        for (LeafConnection connection : connections) {
-            if (connection.rankByMissingRows(selectVersion(connection).signature(), includesPaused, nowNanos) <= maxRank
-                    && (connection.equals(selected) || !connection.isEjected(nowNanos))) {
-                held = connection.retainHeldRows(held);
-            }
-        }
-        return held;
+        // Both parts are below 3, so with the smaller step any replica that answers comes before an ejected one.
+        return versionRank * (isFirstAttempt ? 2 * ReplicaSet.EJECTED_RANK : 3) + rowRank;
     }
 
     boolean isShadow() {

@@ -98,7 +98,7 @@ public final class ScoringEngine implements ScoringService {
                     settings.credentials(),
                     settings.rootId(),
                     runtimes.size());
-            ConnectionPool connections = new ConnectionPool(workerContext, settings.getRootOrdinal());
+            ConnectionPool connections = new ConnectionPool(workerContext, settings.getReplicaOrder());
             if (workers.isEmpty()) {
                 connections.setCatalogRelay(catalogRelay);
             }

@@ -4,31 +4,24 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
-import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.index.ResidentRows;
-import io.trimfan.resident.payload.ResidentEncoder;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.fetch.GroupDemand;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.metrics.Stage;
-import io.trimfan.root.replica.LeafConnection;
-import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its worker: fetches a snapshot, fans it out, and answers before the deadline with whatever it has. */
@@ -40,13 +33,6 @@ final class ScoringRequest implements FanOut.Listener {
     private static final int MAX_RESTART_COUNT = 3;
     private static final int SAMPLE_ROW_COUNT = 8;
     private static final int SAMPLE_TIMEOUT_DIVISOR = 8;
-
-    /** How many of a request's frames are resident. Any other needs the values of every row. */
-    private enum Residency {
-        NONE,
-        SOME,
-        ALL
-    }
 
     private final EngineContext context;
     private final List<Worker> workers;
@@ -60,7 +46,7 @@ final class ScoringRequest implements FanOut.Listener {
     private List<PartitionTarget> targets = List.of();
     private long requestId;
     private boolean includesPaused;
-    private OptionalLong replicaSeed = OptionalLong.empty();
+    private Map<String, String> plannedLeafIds = Map.of();
     private @Nullable FanOutInput input;
     private long fetchNanos;
     private @Nullable String fetchError;
@@ -144,59 +130,6 @@ final class ScoringRequest implements FanOut.Listener {
                         }));
     }
 
-    /** Predicts which of the partitions that read stored candidate features get resident frames. Sets {@link #replicaSeed} if that depends on the choice of replicas. */
-    private Residency predictResidency(ResidentRows resident, long nowNanos) {
-        if (resident.getResidentCount() == 0) {
-            return Residency.NONE;
-        }
-        ResidentEncoder encoder = getWorker().residentEncoder();
-        int rowCount = query.candidateIds().length;
-        Map<Signature, Boolean> savingsBySignature = new HashMap<>();
-        Predicate<Signature> savesBytes = signature -> savingsBySignature.computeIfAbsent(
-                signature, _ -> encoder.savesBytes(signature, query.features(), rowCount, resident.getResidentCount()));
-        Predicate<Signature> needsPlainFrame =
-                signature -> !savesBytes.test(signature) && encoder.readsStoredFeatures(signature, query.features());
-        boolean hasResidentFrame = false;
-        boolean hasPlainFrame = false;
-        for (PartitionTarget target : targets) {
-            ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
-            LeafConnection connection = target.selectConnection(
-                    replicas,
-                    target::acceptsConnection,
-                    /* isFirstAttempt= */ true,
-                    /* prefersResident= */ true,
-                    includesPaused,
-                    requestId,
-                    nowNanos);
-            if (connection == null) {
-                continue;
-            }
-            Signature signature = target.selectVersion(connection).signature();
-            if (savesBytes.test(signature)) {
-                boolean isResident = connection.hasResidentRows(signature, nowNanos);
-                hasResidentFrame |= isResident;
-                hasPlainFrame |= !isResident;
-            }
-            boolean isPlain = needsPlainFrame.test(signature);
-            hasPlainFrame |= isPlain;
-            if (replicas.hasConnection(
-                    other -> needsPlainFrame.test(target.selectVersion(other).signature()) != isPlain)) {
-                replicaSeed = OptionalLong.of(requestId);
-            }
-        }
-        return !hasPlainFrame ? Residency.ALL : hasResidentFrame ? Residency.SOME : Residency.NONE;
-    }
-
-    /** Leaves out the rows that a lagging leaf needs inline. A restart may follow a failover, so it considers every replica. */
-    private ResidentRows retainHeldRows(ResidentRows indexed, long nowNanos) {
-        ResidentRows held = indexed;
-        for (PartitionTarget target : targets) {
-            ReplicaSet replicas = getWorker().connections().getReplicaSet(target.partition());
-            held = target.retainHeldRows(held, replicas, restartCount > 0, includesPaused, nowNanos);
-        }
-        return held;
-    }
-
     private void fetchSnapshot() {
         long startNanos = getNanoTime();
         RequiredGroups groups = context.view().getRequiredGroups();
@@ -211,11 +144,14 @@ final class ScoringRequest implements FanOut.Listener {
         }
         ResidentRows indexed =
                 context.index().lookUpRows(query.candidateIds(), context.view().getAnnouncedSignatures(), startNanos);
-        ResidentRows held = retainHeldRows(indexed, startNanos);
-        Residency residency = predictResidency(held, startNanos);
-        boolean fetchesValues = residency != Residency.ALL || hasRestartedForValues || query.keepsValues();
+        ResidencyPlan plan = new ResidencyPlan(getWorker(), query, indexed, includesPaused, startNanos);
+        plan.planFrames(targets, restartCount > 0);
+        plannedLeafIds = plan.getLeafIdByPartition();
+        ResidentRows held = plan.getHeldRows();
+        boolean fetchesValues = plan.hasPlainFrame() || hasRestartedForValues || query.keepsValues();
         // A row whose fetch fails still serves the resident frames.
-        boolean keepsFailedRows = (residency != Residency.NONE || !held.equals(indexed)) && !query.keepsValues();
+        boolean keepsFailedRows =
+                (!plan.hasPlainFrame() || plan.hasResidentFrame() || !held.equals(indexed)) && !query.keepsValues();
         ResidentRows unfetched = fetchesValues ? ResidentRows.NONE : held;
         context.metrics().recordIndexHits(unfetched.getResidentCount());
         RowCache.RequestLookup lookup = context.rowCache()
@@ -298,7 +234,7 @@ final class ScoringRequest implements FanOut.Listener {
                 fetchNanos,
                 timeoutNanos,
                 responseDueNanos,
-                replicaSeed,
+                plannedLeafIds,
                 resident,
                 unfetched,
                 includesPaused,

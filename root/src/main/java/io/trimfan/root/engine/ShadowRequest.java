@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,7 @@ final class ShadowRequest implements FanOut.Listener {
                 nowNanos,
                 answered.timeoutNanos(),
                 nowNanos + answered.timeoutNanos(),
-                answered.replicaSeed(),
+                Map.of(),
                 answered.resident(),
                 answered.unfetched(),
                 answered.includesPaused(),

@@ -51,6 +51,11 @@ public final class ByteBudget {
         return new Account(firstRouting);
     }
 
+    /** Whether an attempt that is not credited could now reserve a frame of {@code payloadSize}. */
+    public synchronized boolean hasSavings(long payloadSize) {
+        return FRAME_HEADER_BYTES + payloadSize <= getAvailableBytes();
+    }
+
     @GuardedBy("this")
     private double getAvailableBytes() {
         advanceWindow();

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.balance.HedgePolicy;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.ClusterState;
@@ -14,7 +15,6 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.feature.Feature;
-import io.trimfan.core.hedge.HedgePolicy;
 import io.trimfan.core.snapshot.ColdStartRows;
 import io.trimfan.root.canary.RunningCanaries;
 import io.trimfan.root.fetch.IndexBatches;
@@ -42,7 +42,6 @@ public final class ClusterView {
     private final RunningCanaries canaries = new RunningCanaries();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, HedgePolicy> hedgePolicies = new ConcurrentHashMap<>();
-    private final Map<String, SlowReplicas> slowReplicas = new ConcurrentHashMap<>();
     private final IndexBatches indexBatches = new IndexBatches();
     private final TrafficClock trafficClock;
     private final PermittedVersions permittedVersions;
@@ -185,10 +184,6 @@ public final class ClusterView {
 
     HedgePolicy getHedgePolicy(String partition) {
         return hedgePolicies.computeIfAbsent(partition, _ -> new HedgePolicy());
-    }
-
-    SlowReplicas getSlowReplicas(String partition) {
-        return slowReplicas.computeIfAbsent(partition, _ -> new SlowReplicas());
     }
 
     List<LeafEndpoint> getLeaves() {

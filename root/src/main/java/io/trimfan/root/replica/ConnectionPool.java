@@ -19,8 +19,11 @@ public final class ConnectionPool {
     /** Bounds a worker's connections, unless there are so many partitions that the smallest subsets have more. */
     private static final int TARGET_LEAF_COUNT = 128;
 
+    /** More replicas than this could score more than one worker can send. */
+    private static final int MAX_REPLICAS_PER_WORKER = 3;
+
     private final WorkerContext context;
-    private final int rootOrdinal;
+    private final ReplicaOrder order;
     private final Map<String, ReplicaSet> replicaSets = new LinkedHashMap<>();
     private volatile List<Replica> replicas = List.of();
     private volatile boolean connected;
@@ -28,10 +31,9 @@ public final class ConnectionPool {
     private @Nullable CatalogRelay catalogRelay;
     private boolean registryRead;
 
-    /** Roots with consecutive values of {@code rootOrdinal} load the replicas evenly. */
-    public ConnectionPool(WorkerContext context, int rootOrdinal) {
+    public ConnectionPool(WorkerContext context, ReplicaOrder order) {
         this.context = context;
-        this.rootOrdinal = rootOrdinal;
+        this.order = order;
     }
 
     /** Lets {@code relay} use this pool's connections. Call before {@link #start}. */
@@ -46,7 +48,7 @@ public final class ConnectionPool {
     }
 
     public ReplicaSet getReplicaSet(String partition) {
-        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, rootOrdinal));
+        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, order));
     }
 
     /** Whether every leaf that was registered at the start has answered or failed. Thread-safe. */
@@ -67,12 +69,11 @@ public final class ConnectionPool {
                 .toList();
     }
 
-    /** With few partitions a root has connections to spare, and can send more than three replicas could score. */
+    /** With few partitions a root has connections to spare, and can send more than the smallest subset could score. */
     static int computeSubsetSize(int partitionCount, int workerCount) {
-        return Math.clamp(
-                TARGET_LEAF_COUNT / Math.max(1, partitionCount),
+        return Math.max(
                 ReplicaSet.MIN_SUBSET_SIZE,
-                ReplicaSet.MIN_SUBSET_SIZE * workerCount);
+                Math.min(TARGET_LEAF_COUNT / Math.max(1, partitionCount), MAX_REPLICAS_PER_WORKER * workerCount));
     }
 
     private void applyView() {

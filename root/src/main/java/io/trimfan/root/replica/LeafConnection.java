@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.trimfan.balance.PeerMonitor;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.feature.Scope;
-import io.trimfan.core.hedge.FailureDetector;
 import io.trimfan.node.Role;
 import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.admission.QueueMonitor;
@@ -46,7 +46,7 @@ public final class LeafConnection implements LinkListener {
     static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     static final long HEARTBEAT_INTERVAL_NANOS = SECONDS.toNanos(3);
-    static final long SLOW_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    static final long STALLED_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
     /** How long a leaf that lacked rows gets no resident frames. It usually lags only briefly. */
     static final long ROW_RETRY_NANOS = MILLISECONDS.toNanos(250);
@@ -59,7 +59,7 @@ public final class LeafConnection implements LinkListener {
     private final LeafObservation observation;
     private final QueueMonitor queue;
     private final PendingRequests pendingRequests = new PendingRequests();
-    private final FailureDetector detector;
+    private final PeerMonitor monitor;
     private final UnansweredBytes unansweredBytes;
     private @Nullable Link link;
     private @Nullable Announcement announcement;
@@ -89,10 +89,10 @@ public final class LeafConnection implements LinkListener {
         queue = context.admission().getPartitionQueue(identity.partition());
         unansweredBytes = new UnansweredBytes(context.admission().getLinkBacklog());
         long nowNanos = context.scheduler().getNanoTime();
-        detector = new FailureDetector(nowNanos);
+        monitor = new PeerMonitor(nowNanos);
         rowRetryNanos = nowNanos;
         // The first announcement answers the handshake.
-        detector.recordRequest(nowNanos);
+        monitor.recordRequest(nowNanos);
     }
 
     public String getLeafId() {
@@ -141,10 +141,10 @@ public final class LeafConnection implements LinkListener {
     /** Returns the number of bytes sent. */
     public int sendRequest(ScoreRequest request, Signature payloadSignature, AttemptListener listener) {
         int frameLength = requireNonNull(link).send(request);
-        detector.recordRequest(request.sentNanos());
+        monitor.recordRequest(request.sentNanos());
         // The latency of a frame without rows is not comparable with that of the others.
         if (!isLocal() && request.rowCount() > 0) {
-            unansweredBytes.recordSilence(detector.getSilenceNanos(request.sentNanos()), request.sentNanos());
+            unansweredBytes.recordSilence(monitor.getSilenceNanos(request.sentNanos()), request.sentNanos());
             unansweredBytes.recordSend(frameLength, request.sentNanos());
         }
         pendingRequests.addEntry(new PendingRequests.Entry(request, frameLength, payloadSignature), listener);
@@ -224,13 +224,13 @@ public final class LeafConnection implements LinkListener {
         return requireNonNull(link).isLocal();
     }
 
-    public FailureDetector getDetector() {
-        return detector;
+    public PeerMonitor getMonitor() {
+        return monitor;
     }
 
     /** Whether the leaf is unlikely to answer soon, so that it gets frames only if no other replica can. */
     public boolean isEjected(long nowNanos) {
-        return pausing || detector.isSuspected(nowNanos);
+        return pausing || monitor.isSuspected(nowNanos);
     }
 
     Health getHealth(long nowNanos) {
@@ -249,26 +249,26 @@ public final class LeafConnection implements LinkListener {
 
     /** Returns the longer of the expected latency and the age of the oldest unanswered frame. */
     public long getBacklogNanos(long nowNanos) {
-        return Math.max(detector.estimateLatencyNanos(nowNanos), pendingRequests.getOldestAgeNanos(nowNanos));
+        return Math.max(monitor.estimateLatencyNanos(nowNanos), pendingRequests.getOldestAgeNanos(nowNanos));
     }
 
     public int getPendingCount() {
         return pendingRequests.getCount();
     }
 
-    /** Sends a heartbeat if the connection is idle, sooner if it is avoided as {@code slow}, and closes it after a long silence. */
-    void checkLiveness(boolean slow, long nowNanos) {
+    /** Sends a heartbeat if the connection is idle, sooner after a stall, and closes it after a long silence. */
+    void checkLiveness(long nowNanos) {
         boolean wasSuspected = suspected;
         suspected = getHealth(nowNanos) == Health.EJECTED;
         if (suspected && !wasSuspected) {
             context.metrics().recordEjection();
         }
-        unansweredBytes.recordSilence(detector.getSilenceNanos(nowNanos), nowNanos);
-        long intervalNanos = slow ? SLOW_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
-        if (detector.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
+        unansweredBytes.recordSilence(monitor.getSilenceNanos(nowNanos), nowNanos);
+        long intervalNanos = monitor.hasStalled() ? STALLED_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
+        if (monitor.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
             close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
-        } else if (established && !pingPending && detector.getIdleNanos(nowNanos) > intervalNanos) {
-            detector.recordRequest(nowNanos);
+        } else if (established && !pingPending && monitor.getIdleNanos(nowNanos) > intervalNanos) {
+            monitor.recordRequest(nowNanos);
             pingPending = true;
             requireNonNull(link).send(new Ping(nowNanos));
         }
@@ -316,7 +316,7 @@ public final class LeafConnection implements LinkListener {
             when pingPending -> {
                 pingPending = false;
                 observation.recordDelay(nowNanos - ping.sentNanos());
-                detector.recordProbeAnswer(ping.sentNanos(), nowNanos);
+                monitor.recordProbeAnswer(ping.sentNanos(), nowNanos);
             }
             case Announcement newAnnouncement -> {
                 if (announcement == null
@@ -326,7 +326,7 @@ public final class LeafConnection implements LinkListener {
                 replaceAnnouncement(newAnnouncement);
             }
             case Message.PauseNotice notice -> pausing = notice.pausing();
-            case Message.Progress _ -> detector.recordProgress(nowNanos);
+            case Message.Progress _ -> monitor.recordProgress(nowNanos);
             case Message.CatalogReply reply
             when catalogListener != null -> {
                 Consumer<Message.CatalogReply> listener = catalogListener;
@@ -383,7 +383,7 @@ public final class LeafConnection implements LinkListener {
 
         if (!established) {
             established = true;
-            detector.recordUntimedAnswer(context.scheduler().getNanoTime());
+            monitor.recordUntimedAnswer(context.scheduler().getNanoTime());
         }
     }
 
@@ -418,7 +418,7 @@ public final class LeafConnection implements LinkListener {
         PendingRequests.Entry request = pendingRequests.getOldest(answer.requestId());
         observation.recordDelay(
                 nowNanos - request.sentNanos - (answer instanceof ScoreReply reply ? reply.scoringNanos() : 0));
-        detector.recordAnswer(request.sentNanos, nowNanos);
+        monitor.recordAnswer(request.sentNanos, nowNanos);
         if (!isLocal() && request.rowCount > 0) {
             unansweredBytes.recordAnswer(
                     request.frameLength,
@@ -453,6 +453,7 @@ public final class LeafConnection implements LinkListener {
                     reply.scores().length, reply.signatureId(), scoreCount, expected);
         }
 
+        monitor.recordServiceTime(reply.scoringNanos());
         queue.recordLatency(nowNanos - request.sentNanos);
         pendingRequests.completeOldest(request.requestId, listener -> listener.onReply(reply, expected));
     }

@@ -1,7 +1,6 @@
 package io.trimfan.root.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.deployment.LeafEndpoint;
@@ -21,10 +20,6 @@ final class Replica {
     /** Short enough that a restarted leaf gets traffic within a second of its readiness. */
     private static final long MAX_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-    /** Hedges cover a shorter slowdown, which is not worth a new connection. */
-    static final long MAX_SLOW_NANOS = SECONDS.toNanos(2);
-
-    private static final long MAX_OBSERVATION_NANOS = MILLISECONDS.toNanos(100);
     private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(1000);
 
     private static final Logger logger = LoggerFactory.getLogger(Replica.class);
@@ -35,8 +30,6 @@ final class Replica {
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
     private long closeNanos;
     private long jitteredDelayNanos;
-    private long maintenanceNanos;
-    private long slowNanos;
     private boolean failing;
     private @Nullable String loggedError;
     private volatile ReplicaStatus status;
@@ -45,7 +38,6 @@ final class Replica {
         this.context = context;
         this.endpoint = endpoint;
         closeNanos = context.scheduler().getNanoTime();
-        maintenanceNanos = closeNanos;
         status = createStatus(endpoint, Health.STANDBY, null);
     }
 
@@ -56,6 +48,12 @@ final class Replica {
     @Nullable
     LeafConnection getConnection() {
         return connection;
+    }
+
+    /** Returns null unless the leaf accepts requests. */
+    @Nullable
+    LeafConnection getServingConnection() {
+        return connection == null || connection.getAnnouncement() == null ? null : connection;
     }
 
     /** Returns the status as of the last {@link #maintainConnection}. Thread-safe. */
@@ -69,11 +67,6 @@ final class Replica {
                 : connection.getHealth(context.scheduler().getNanoTime());
     }
 
-    /** Whether the leaf has lately been slow for {@link #MAX_SLOW_NANOS} longer than it has been quick. */
-    boolean isPersistentlySlow() {
-        return slowNanos == MAX_SLOW_NANOS;
-    }
-
     /** Whether a connection is being opened to a leaf that is not known to be down. */
     boolean isConnecting() {
         return connection != null && !failing && getHealth() == Health.DISCONNECTED;
@@ -83,16 +76,8 @@ final class Replica {
      * Opens and checks the connection if it is {@code required}, and otherwise closes it once it is idle.
      *
      * @param delayFactor multiplies the delay before a reconnection
-     * @param slowLatencyNanos the latency above which the partition's other replicas are preferred
      */
-    void maintainConnection(boolean required, int delayFactor, long slowLatencyNanos, long nowNanos) {
-        boolean slow = connection != null
-                && connection.getAnnouncement() != null
-                && connection.getDetector().estimateLatencyNanos(nowNanos) > slowLatencyNanos;
-        // A longer interval is a pause of the root, during which the leaf was not observed.
-        long elapsedNanos = Math.min(nowNanos - maintenanceNanos, MAX_OBSERVATION_NANOS);
-        maintenanceNanos = nowNanos;
-        slowNanos = required ? Math.clamp(slowNanos + (slow ? elapsedNanos : -elapsedNanos), 0, MAX_SLOW_NANOS) : 0;
+    void maintainConnection(boolean required, int delayFactor, long nowNanos) {
         if (connection == null) {
             if (required && nowNanos - closeNanos >= delayFactor * jitteredDelayNanos) {
                 LeafIdentity identity =
@@ -101,7 +86,7 @@ final class Replica {
                 context.connector().connect(endpoint.address(), connection);
             }
         } else if (required || connection.getPendingCount() > 0) {
-            connection.checkLiveness(slow, nowNanos);
+            connection.checkLiveness(nowNanos);
         } else {
             connection.close(null);
             failing = false;
@@ -117,7 +102,7 @@ final class Replica {
     private Health getReportedHealth(long nowNanos) {
         boolean isUnresponsive = connection != null
                 && getHealth() != Health.DISCONNECTED
-                && connection.getDetector().getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
+                && connection.getMonitor().getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
         return isUnresponsive ? Health.UNRESPONSIVE : getHealth();
     }
 

@@ -88,6 +88,7 @@ public final class RootWarmUp {
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
                             NAME,
+                            /* zone= */ null,
                             Credentials.NONE,
                             CACHE_BYTES,
                             settings.trimming(),

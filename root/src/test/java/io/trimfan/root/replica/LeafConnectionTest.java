@@ -82,23 +82,24 @@ class LeafConnectionTest {
     @Test
     void silentLeafIsClosedAfterTimeout() {
         sendRequest(2);
-        connection.checkLiveness(false, LeafConnection.SILENCE_TIMEOUT_NANOS);
+        connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS);
         assertThat(listener.outcomes).isEmpty();
 
-        connection.checkLiveness(false, LeafConnection.SILENCE_TIMEOUT_NANOS + 1);
+        connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS + 1);
 
         assertThat(listener.outcomes).containsExactly(Reason.UNAVAILABLE);
         assertThat(worker.links.get(ADDRESS).isClosed()).isTrue();
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 3000", "true, 100"})
-    void idleConnectionGetsHeartbeat(boolean slow, long intervalMillis) {
+    @CsvSource({"0, 3000", "50, 100"})
+    void idleConnectionGetsHeartbeat(long latencyMillis, long intervalMillis) {
         sendRequest(2);
+        worker.scheduler.advanceToMillis(latencyMillis);
         connection.onMessage(createReply(REQUEST_ID, SIGNATURE.getId(), 1), 0);
         long dueNanos = worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(intervalMillis) + 1;
-        connection.checkLiveness(slow, dueNanos - 1);
-        connection.checkLiveness(slow, dueNanos);
+        connection.checkLiveness(dueNanos - 1);
+        connection.checkLiveness(dueNanos);
 
         assertThat(worker.links.get(ADDRESS).getLatest(Message.Ping.class).sentNanos())
                 .isEqualTo(dueNanos);
@@ -110,7 +111,7 @@ class LeafConnectionTest {
         LinkBacklog backlog = worker.context.admission().getLinkBacklog();
         assertThat(backlog.getBacklogBytes()).isPositive();
 
-        connection.checkLiveness(false, worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(50));
+        connection.checkLiveness(worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(50));
 
         assertThat(backlog.getBacklogBytes()).isZero();
     }

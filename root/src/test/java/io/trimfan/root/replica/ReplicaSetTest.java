@@ -23,18 +23,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaSetTest {
     private static final int ROOT_ORDINAL = 1;
+    private static final int SUBSET_SIZE = 3;
     private static final Set<LeafEndpoint> ENDPOINTS = Stream.of("a", "b", "c", "d", "e")
             .map(id -> new LeafEndpoint(id, "p0", id))
             .collect(toSet());
     private static final long STEP_NANOS = MILLISECONDS.toNanos(50);
 
     private final WorkerFixture worker = new WorkerFixture();
-    private final ReplicaSet replicas = new ReplicaSet(worker.context, "p0", ROOT_ORDINAL);
+    private final ReplicaSet replicas = new ReplicaSet(worker.context, "p0", new ReplicaOrder(ROOT_ORDINAL, null));
     private long nowNanos;
 
     @BeforeEach
     void connectSubset() {
-        replicas.updateEndpoints(ENDPOINTS, ReplicaSet.MIN_SUBSET_SIZE);
+        replicas.updateEndpoints(ENDPOINTS, SUBSET_SIZE);
         replicas.maintainConnections(0);
         worker.connections.keySet().forEach(address -> worker.acceptConnection(address, Message.MAX_PROTOCOL_VERSION));
     }
@@ -58,12 +59,10 @@ class ReplicaSetTest {
 
     @Test
     void ejectedReplicaIsSelectedOnlyIfNoOtherMatches() {
-        worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
+        worker.connections.get("d").getMonitor().recordRequest(-MILLISECONDS.toNanos(50));
 
         assertThat(countSelections()).containsOnlyKeys("e", "a");
-        assertThat(replicas.selectConnection(
-                        connection -> connection.getLeafId().equals("d"), _ -> 0, 1, 0))
-                .isSameAs(worker.connections.get("d"));
+        assertThat(selectOnly(worker.connections.get("d"))).isSameAs(worker.connections.get("d"));
     }
 
     @Test
@@ -72,7 +71,7 @@ class ReplicaSetTest {
 
         pausing.onMessage(new Message.PauseNotice(true), 0);
         assertThat(countSelections()).containsOnlyKeys("e", "a");
-        assertThat(replicas.selectConnection(pausing::equals, _ -> 0, 1, 0)).isSameAs(pausing);
+        assertThat(selectOnly(pausing)).isSameAs(pausing);
 
         pausing.onMessage(new Message.PauseNotice(false), 0);
         assertThat(countSelections()).containsOnlyKeys("d", "e", "a");
@@ -85,7 +84,19 @@ class ReplicaSetTest {
                 .sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, new RecordingListener());
         worker.connections.get("e").onMessage(new Message.Withdrawal(), 0);
 
-        assertThat(countSelections()).containsOnlyKeys("a");
+        assertThat(countSelections()).containsOnlyKeys("a", "d");
+        assertThat(countSelections().get("d")).isLessThan(80);
+    }
+
+    @Test
+    void callsWithOneSeedKeepTheirReplicaAsItsPendingCountGrows() {
+        LeafConnection first = replicas.selectConnection(_ -> 0, false, 1, 0);
+        for (int requestId = 0; requestId < 8; requestId++) {
+            first.sendRequest(WorkerFixture.createRequest(requestId), WorkerFixture.SIGNATURE, new RecordingListener());
+            assertThat(replicas.selectConnection(_ -> 0, false, 1, 0)).isSameAs(first);
+        }
+
+        assertThat(replicas.selectConnection(_ -> 0, false, 2, 0)).isNotSameAs(first);
     }
 
     @Test
@@ -93,13 +104,13 @@ class ReplicaSetTest {
         assertThat(replicas.isCongested()).isFalse();
         worker.links.values().forEach(link -> link.setWritable(false));
 
-        assertThat(replicas.selectConnection(_ -> true, _ -> 0, 1, 0)).isNull();
+        assertThat(replicas.selectConnection(_ -> 0, true, 1, 0)).isNull();
         assertThat(replicas.isCongested()).isTrue();
     }
 
     @Test
     void deregisteredReplicaIsKeptUntilItsConnectionCloses() {
-        replicas.updateEndpoints(Set.of(), ReplicaSet.MIN_SUBSET_SIZE);
+        replicas.updateEndpoints(Set.of(), SUBSET_SIZE);
         worker.connections.get("e").onClose(null);
         replicas.maintainConnections(0);
 
@@ -110,67 +121,49 @@ class ReplicaSetTest {
     }
 
     @Test
-    void slowReplicaIsAvoidedAtOnceAndReplacedLater() {
-        recordLatencies(Replica.MAX_SLOW_NANOS / 2, Set.of("e"));
-        assertThat(countSelections()).containsOnlyKeys("d", "a");
-        assertThat(listMembers(replicas)).containsExactly("d", "e", "a");
+    void slowReplicaIsAvoidedAtOnceAndReturnsUnaided() {
+        recordLatencies(3 * STEP_NANOS, Set.of("e"));
+        assertThat(countSelections().getOrDefault("e", 0L)).isLessThan(3);
 
-        recordLatencies(Replica.MAX_SLOW_NANOS, Set.of("e"));
-        worker.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
-
-        assertThat(listMembers(replicas)).containsExactly("d", "a", "b");
-        assertThat(countSelections()).containsOnlyKeys("d", "a", "b");
+        recordLatencies(20 * STEP_NANOS, Set.of());
+        assertThat(countSelections().get("e")).isGreaterThan(280);
     }
 
     @Test
-    void otherWorkersUseTheReplacementUntilTheExclusionExpires() {
-        recordLatencies(2 * Replica.MAX_SLOW_NANOS, Set.of("e"));
-        ReplicaSet otherWorker = new ReplicaSet(worker.context, "p0", ROOT_ORDINAL);
-        otherWorker.updateEndpoints(ENDPOINTS, ReplicaSet.MIN_SUBSET_SIZE);
-
-        otherWorker.maintainConnections(nowNanos);
-        assertThat(listMembers(otherWorker)).containsExactly("d", "a", "b");
-
+    void silentReplicaIsReplacedUntilItAnswers() {
+        worker.connections.get("e").getMonitor().recordRequest(-MILLISECONDS.toNanos(200));
+        replicas.maintainConnections(0);
         worker.acceptConnection("b", Message.MAX_PROTOCOL_VERSION);
-        Stream.of("d", "a").forEach(address -> worker.acceptConnection(address, Message.MAX_PROTOCOL_VERSION));
-        otherWorker.maintainConnections(nowNanos + SlowReplicas.EXCLUSION_NANOS);
-        assertThat(listMembers(otherWorker)).containsExactly("d", "e", "a");
+        assertThat(countSelections()).containsOnlyKeys("d", "a", "b");
+
+        worker.connections.get("e").getMonitor().recordUntimedAnswer(0);
+        replicas.maintainConnections(0);
+        assertThat(listMembers(replicas)).containsExactly("d", "e", "a");
     }
 
     @Test
     void briefOrSharedSlowdownsReplaceNoReplica() {
         for (int count = 0; count < 5; count++) {
-            recordLatencies(Replica.MAX_SLOW_NANOS / 4, Set.of("e"));
-            recordLatencies(Replica.MAX_SLOW_NANOS / 2, Set.of());
+            recordLatencies(10 * STEP_NANOS, Set.of("e"));
+            recordLatencies(20 * STEP_NANOS, Set.of());
         }
-        recordLatencies(2 * Replica.MAX_SLOW_NANOS, Set.of("d", "e", "a"));
+        recordLatencies(80 * STEP_NANOS, Set.of("d", "e", "a"));
 
         assertThat(worker.connections).containsOnlyKeys("d", "e", "a");
     }
 
     @Test
-    void excludedReplicaIsUsedIfTheSparesAreDown() {
-        recordLatencies(2 * Replica.MAX_SLOW_NANOS, Set.of("e"));
-        for (String address : List.of("b", "c")) {
-            worker.connections.get(address).onClose(new ConnectException());
-            replicas.maintainConnections(nowNanos);
-        }
-
-        assertThat(listMembers(replicas)).contains("e");
-    }
-
-    @Test
     void partitionIsStalledOnlyIfAConnectionIsSilentAndNoOtherIsQuick() {
-        worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(50));
+        worker.connections.get("d").getMonitor().recordRequest(-MILLISECONDS.toNanos(50));
         assertThat(replicas.isStalled(0)).isFalse();
 
         Stream.of("e", "a")
-                .forEach(leafId ->
-                        worker.connections.get(leafId).getDetector().recordRequest(-MILLISECONDS.toNanos(20)));
+                .forEach(
+                        leafId -> worker.connections.get(leafId).getMonitor().recordRequest(-MILLISECONDS.toNanos(20)));
         assertThat(replicas.isStalled(0)).isTrue();
 
-        worker.connections.get("d").getDetector().recordUntimedAnswer(0);
-        worker.connections.get("d").getDetector().recordRequest(-MILLISECONDS.toNanos(20));
+        worker.connections.get("d").getMonitor().recordUntimedAnswer(0);
+        worker.connections.get("d").getMonitor().recordRequest(-MILLISECONDS.toNanos(20));
         assertThat(replicas.isStalled(0)).isFalse();
     }
 
@@ -178,18 +171,18 @@ class ReplicaSetTest {
     void preferredReplicaComesFirstUnlessItIsEjected() {
         LeafConnection preferred = worker.connections.get("d");
         preferred.sendRequest(WorkerFixture.createRequest(1), WorkerFixture.SIGNATURE, new RecordingListener());
-        assertThat(replicas.selectConnection(_ -> true, connection -> preferred.equals(connection) ? 0 : 1, 1, 0))
+        assertThat(replicas.selectConnection(connection -> preferred.equals(connection) ? 0 : 1, true, 1, 0))
                 .isSameAs(preferred);
 
         preferred.onMessage(new Message.PauseNotice(true), 0);
 
-        assertThat(replicas.selectConnection(_ -> true, connection -> preferred.equals(connection) ? 0 : 1, 1, 0))
+        assertThat(replicas.selectConnection(connection -> preferred.equals(connection) ? 0 : 1, true, 1, 0))
                 .isNotNull()
                 .isNotSameAs(preferred);
     }
 
     @ParameterizedTest
-    @CsvSource({"40, 8, 3", "100, 8, 3", "16, 8, 8", "1, 8, 24", "1, 1, 3", "0, 2, 6"})
+    @CsvSource({"40, 8, 4", "100, 8, 4", "16, 8, 8", "1, 8, 24", "1, 1, 4", "0, 2, 6"})
     void subsetIsLargerWithFewPartitions(int partitionCount, int workerCount, int expectedSize) {
         assertThat(ConnectionPool.computeSubsetSize(partitionCount, workerCount))
                 .isEqualTo(expectedSize);
@@ -202,8 +195,8 @@ class ReplicaSetTest {
             worker.connections.forEach((leafId, connection) -> {
                 if (connection.getAnnouncement() != null) {
                     long sentNanos = nowNanos - MILLISECONDS.toNanos(slowLeafIds.contains(leafId) ? 40 : 2);
-                    connection.getDetector().recordRequest(sentNanos);
-                    connection.getDetector().recordAnswer(sentNanos, nowNanos);
+                    connection.getMonitor().recordRequest(sentNanos);
+                    connection.getMonitor().recordAnswer(sentNanos, nowNanos);
                 }
             });
             replicas.maintainConnections(nowNanos);
@@ -218,10 +211,15 @@ class ReplicaSetTest {
                 .toList();
     }
 
+    private LeafConnection selectOnly(LeafConnection eligible) {
+        return replicas.selectConnection(
+                connection -> eligible.equals(connection) ? 0 : ReplicaSet.INELIGIBLE, true, 1, 0);
+    }
+
     private Map<String, Long> countSelections() {
         return new SplittableRandom(1)
                 .longs(1000)
-                .mapToObj(seed -> replicas.selectConnection(_ -> true, _ -> 0, seed, nowNanos))
+                .mapToObj(seed -> replicas.selectConnection(_ -> 0, true, seed, nowNanos))
                 .collect(groupingBy(LeafConnection::getLeafId, counting()));
     }
 }

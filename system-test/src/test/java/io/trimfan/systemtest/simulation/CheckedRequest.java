@@ -125,6 +125,8 @@ final class CheckedRequest {
         }
         for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
             Map<String, FeatureValue> expectedValues = collectValues(result.snapshot(), index);
+            // The inputs have no values for the groups that a cached row has skipped, even if no model misses them.
+            removeStaleValues(expectedValues, result.snapshot().candidates().rows()[index]);
             // The inputs show a retired feature that its write has omitted as null.
             Catalog catalog = cluster.registry.getState().catalog();
             assertThat(Maps.filterEntries(
@@ -206,18 +208,23 @@ final class CheckedRequest {
                 query.candidateIds()[index],
                 snapshot.candidates().getRevision(index),
                 row));
-        if (row != null
-                && cluster.store.hasFailedFetch
-                && snapshot.candidates().failedIndexes().get(index)) {
-            // Only the store has the values of the changes that the cached row has skipped.
-            Catalog catalog = cluster.registry.getState().catalog();
-            row.getStaleGroups().stream()
-                    .flatMap(group -> catalog.findGroup(Scope.CANDIDATE, group).features().stream())
-                    .forEach(feature -> values.remove(feature.name()));
+        if (snapshot.candidates().failedIndexes().get(index)) {
+            removeStaleValues(values, row);
         }
         inlineValues.forEach((feature, column) ->
                 values.put(feature.name(), column.get(feature.scope().isPerCandidate() ? index : 0)));
         return values;
+    }
+
+    /** Only the store has the values of the changes that a cached row has skipped. */
+    private void removeStaleValues(Map<String, FeatureValue> values, Row row) {
+        if (row != null && cluster.store.hasFailedFetch) {
+            Catalog catalog = cluster.registry.getState().catalog();
+            row.getStaleGroups().stream()
+                    .flatMap(group -> catalog.findGroup(Scope.CANDIDATE, group).features().stream())
+                    .filter(feature -> !inlineValues.containsKey(feature))
+                    .forEach(feature -> values.remove(feature.name()));
+        }
     }
 
     private Map<String, FeatureValue> getStoredValues(Scope scope, long id, long revision, Row candidateRow) {

@@ -39,7 +39,14 @@ class LargeRowWorkerTest {
             SimulatedProcess lastWorker = new SimulatedProcess("last", cluster.events, new SplittableRandom(1));
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
-                            "r2", Credentials.NONE, 1 << 20, true, false, EngineSettings.DEFAULT_MAX_BATCH_WAIT, 1),
+                            "r2",
+                            null,
+                            Credentials.NONE,
+                            1 << 20,
+                            true,
+                            false,
+                            EngineSettings.DEFAULT_MAX_BATCH_WAIT,
+                            1),
                     List.of(new WorkerRuntime(firstWorker, (_, _) -> {}), new WorkerRuntime(lastWorker, (_, _) -> {})),
                     cluster.store,
                     () -> true,

@@ -64,6 +64,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /** The production root and leaf state machines, on a simulated clock, network, registry and store. */
 final class SimulatedCluster implements AutoCloseable {
@@ -116,6 +117,9 @@ final class SimulatedCluster implements AutoCloseable {
 
     /** Wraps the listener of each table that a leaf subscribes from now on. */
     BiFunction<SimulatedProcess, RowListener, RowListener> rowListenerWrapper = (_, listener) -> listener;
+
+    /** Applies to roots and leaves started from now on. With 0 they have no zone. */
+    int zoneCount;
 
     int refusedConnectionCount;
 
@@ -177,7 +181,7 @@ final class SimulatedCluster implements AutoCloseable {
             tables.setPublishers(state.clusterId(), state.publishers());
             models.updateDesiredState(DesiredState.of(state, partition));
         });
-        registry.registerLeaf(new LeafEndpoint(leafId, partition, address));
+        registry.registerLeaf(new LeafEndpoint(leafId, partition, address, findZone(leafId)));
     }
 
     /** Starts a publisher, restarts the running leaves with row reuse on, and waits until all nodes hold its rows. */
@@ -266,6 +270,16 @@ final class SimulatedCluster implements AutoCloseable {
                                 : publisher.engine.createListener());
             }
         };
+    }
+
+    /** Deals nodes to the zones by the sum of the numbers in their IDs. */
+    String findZone(String nodeId) {
+        int sum = Pattern.compile("[0-9]+")
+                .matcher(nodeId)
+                .results()
+                .mapToInt(number -> Integer.parseInt(number.group()))
+                .sum();
+        return zoneCount == 0 ? null : "zone" + sum % zoneCount;
     }
 
     void addRoot() {
@@ -383,7 +397,14 @@ final class SimulatedCluster implements AutoCloseable {
         });
 
         EngineSettings settings = new EngineSettings(
-                rootId, Credentials.NONE, rootCacheBytes, trimming, true, maxBatchWait, random.nextLong());
+                rootId,
+                findZone(rootId),
+                Credentials.NONE,
+                rootCacheBytes,
+                trimming,
+                true,
+                maxBatchWait,
+                random.nextLong());
         ScoringEngine engine = new ScoringEngine(
                 settings, List.of(runtime, runtime), store, () -> process.registryReachable, rootMeters);
         RowStream stream = createStream(process, null);

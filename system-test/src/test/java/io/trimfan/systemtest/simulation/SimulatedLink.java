@@ -3,6 +3,7 @@ package io.trimfan.systemtest.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.trimfan.leaf.ShadowTimeLimit;
@@ -27,6 +28,9 @@ final class SimulatedLink implements Link {
     private SimulatedLink peer;
     private long lastDeliveryNanos;
     private long shadowLimitNanos;
+    /** How long the latest delivery waited for the process. */
+    private long queueNanos;
+
     private boolean closed;
     private boolean hasSentWelcome;
 
@@ -65,7 +69,7 @@ final class SimulatedLink implements Link {
                     ((Message.ScoreReply) message).requestId(), Message.RejectionReason.NOT_SERVING));
         }
         ByteBuf frame = MessageCodec.encode(
-                        scoringNanos == 0 ? message : setScoringTime((Message.ScoreReply) message, scoringNanos))
+                        message instanceof Message.ScoreReply reply ? setTimes(reply, scoringNanos) : message)
                 .joinBuffers();
         ByteBuf bytes = Unpooled.buffer().writeBytes(frame);
         frame.release();
@@ -117,8 +121,8 @@ final class SimulatedLink implements Link {
         }
     }
 
-    /** The simulated clock stands still while a leaf scores. */
-    private static Message setScoringTime(Message.ScoreReply reply, int scoringNanos) {
+    /** The simulated clock stands still while a leaf scores, so the leaf cannot measure these. */
+    private Message setTimes(Message.ScoreReply reply, int scoringNanos) {
         return new Message.ScoreReply(
                 reply.requestId(),
                 reply.model(),
@@ -127,7 +131,7 @@ final class SimulatedLink implements Link {
                 reply.scores(),
                 reply.outputNames(),
                 scoringNanos,
-                reply.queueNanos(),
+                Ints.saturatedCast(queueNanos),
                 reply.requiredBytes());
     }
 
@@ -201,6 +205,10 @@ final class SimulatedLink implements Link {
         long delayMillis =
                 process.sendDelayMillis + (process.name.startsWith("publisher") ? peer.process.streamDelayMillis : 0);
         lastDeliveryNanos = Math.max(lastDeliveryNanos, sendNanos + latencyNanos + MILLISECONDS.toNanos(delayMillis));
-        peer.process.runAt(lastDeliveryNanos, action);
+        long arrivalNanos = lastDeliveryNanos;
+        peer.process.runAt(arrivalNanos, () -> {
+            peer.queueNanos = events.getNanoTime() - arrivalNanos;
+            action.run();
+        });
     }
 }

@@ -78,6 +78,12 @@ final class SimulatedProcess implements Scheduler {
         events.scheduleAt(resumeNanos, this::runTasks);
     }
 
+    /** Takes the CPU away, as a virtual machine's host does. Work in progress ends that much later. */
+    void stealNanos(long nanos) {
+        resumeNanos = Math.max(resumeNanos, events.getNanoTime()) + nanos;
+        events.scheduleAt(resumeNanos, this::runTasks);
+    }
+
     /** Keeps the process busy with one frame, and returns when that ends. */
     long consumeFrameCpu(long extraNanos) {
         if (frameCpuNanos + extraNanos == 0) {

@@ -28,6 +28,10 @@ final class DeferredFlushes {
         }
     }
 
+    boolean hasDeferredFrames() {
+        return !channels.isEmpty();
+    }
+
     /** Flushing a channel that has nothing queued costs no system call. */
     void flushChannels() {
         channels.forEach(Channel::flush);

@@ -54,6 +54,17 @@ public final class NettyConnector implements Connector {
         }
     }
 
+    @Override
+    public void deferWritesPastDueTasks(Runnable sends) {
+        try {
+            flushes.runDeferring(sends);
+        } finally {
+            if (flushes.hasDeferredFrames()) {
+                getEventLoop().execute(flushes::flushChannels);
+            }
+        }
+    }
+
     boolean isEncrypted() {
         return sslContext != null;
     }

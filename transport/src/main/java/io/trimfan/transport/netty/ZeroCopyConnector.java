@@ -87,6 +87,11 @@ public final class ZeroCopyConnector implements Connector {
     }
 
     @Override
+    public void deferWritesPastDueTasks(Runnable sends) {
+        delegate.deferWritesPastDueTasks(sends);
+    }
+
+    @Override
     public void sendConcurrently(Runnable sends) {
         batch.runBatch(sends);
     }

@@ -74,6 +74,18 @@ class ZeroCopyConnectorTest {
     }
 
     @Test
+    void framesThatWaitForDueTasksArriveInOrderWithoutAFurtherWrite() throws InterruptedException {
+        RootEnd root = connectRoot();
+
+        sendBatch(() -> {
+            connector.deferWritesPastDueTasks(() -> root.sendRequest(100));
+            connector.deferWritesPastDueTasks(() -> root.sendRequest(ZeroCopyConnector.MIN_PAYLOAD_SIZE));
+        });
+
+        root.assertRequestsAnswered();
+    }
+
+    @Test
     void payloadsAreNotOverwrittenWhileALeafIsPaused() throws InterruptedException {
         List<RootEnd> roots = Stream.generate(this::connectRoot).limit(8).toList();
         pauseLeaf();
