@@ -98,6 +98,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [No lost write, and no stale row](store-safety.md)
 - [A stalled store shard](store-replicas.md)
 - [Moving slots without losing a row](store-resharding.md)
+- [Moving the feature store online](online-move.md)
 - [Bursts of FETCH_FAILED without a fault](store-overload.md)
 - [A clean restart while another voter is down](store-clean-restart.md)
 - [The registry records which feature store is the cluster's](store-identity.md)

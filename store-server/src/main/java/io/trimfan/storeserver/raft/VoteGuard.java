@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A candidate votes for itself, so the rules apply to this node's own requests too. Any complete reading after the
  * start gives valid floors, and the lowest are kept. Otherwise an uncommitted entry that its only holder loses later
- * would block every election. docs/store.md states the cost.
+ * would block every election. docs/store-operations.md states the cost.
  *
  * <p>The position that this node left with a {@link StopWitness} when it last stopped is a valid pair of floors too. The guard
  * takes it only if the disk has reached it, so an old or empty disk still waits for all voters.
