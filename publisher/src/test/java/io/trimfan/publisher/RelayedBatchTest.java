@@ -107,7 +107,7 @@ final class RelayedBatchTest {
 
         fault.accept(relay);
         cluster.tables.remove(relay);
-        cluster.network.runForMillis(1_000);
+        cluster.network.runForMillis(1_700);
 
         assertNoTableLags();
         assertThat(listGrowingTables(table -> table.rowCount, 2_000)).hasSize(TABLE_COUNT / 5);

@@ -81,6 +81,24 @@ final class SourceSelectionTest {
     }
 
     @Test
+    void slowFirstBatchCausesNoSecondTakeover() {
+        cluster.store.maxFetchNanos = 450_000_000;
+        active.node().setPaused(true);
+        LongStream.range(0, ENTITY_COUNT).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
+        cluster.network.runUntil(() -> standbys.stream().anyMatch(Publisher::isActive), 5_000);
+        cluster.network.runForMillis(20);
+        Publisher successor =
+                standbys.stream().filter(Publisher::isActive).findFirst().orElseThrow();
+
+        successor.node().setPaused(true);
+        cluster.network.runForMillis(1_300);
+        successor.node().setPaused(false);
+        cluster.network.runForMillis(3_000);
+
+        assertThat(standbys).allMatch(standby -> standby.readMeter("epoch") == 2);
+    }
+
+    @Test
     void subscribersUseTheActivePublisherOnceNoStandbyIsLeft() {
         standbys.forEach(standby -> standby.node().crash());
 

@@ -100,9 +100,7 @@ public final class StreamClient implements RowStream {
         sources.addLoad(load);
         OpenRowSubscription subscription = new OpenRowSubscription(consumer, load);
         consumer.setProgressListener(progress -> {
-            if (progress.caughtUp()) {
-                load.getBatchSource().recordBatch();
-            }
+            load.getBatchSource().recordProgress(progress.caughtUp());
             server.sendBlocks();
             if (subscription.isLoading && !load.isLoading()) {
                 scheduler.execute(this::selectPublisher);

@@ -37,6 +37,9 @@ public final class ReplicaConsumer implements StreamConsumer {
     private final LongSupplier clock;
     private long backlogNanos;
 
+    /** Whether it only repairs a fork. It then serves again at the first whole batch, so that its subscribers do not move. */
+    private boolean hasHadTable;
+
     /** {@code changeListener} runs after the table's history, batch or proofs have changed. */
     public ReplicaConsumer(
             RowTable table,
@@ -63,12 +66,18 @@ public final class ReplicaConsumer implements StreamConsumer {
     public SubscriptionRequest startConnection(History history) {
         shapes.startConnection();
         SubscriberState replication = table.getReplication();
+        if (!history.equals(replication.getHistory())) {
+            // The first batch of an epoch has the changes of the whole failover.
+            backlogNanos = clock.getAsLong();
+        }
+        hasHadTable |= table.getProvenNanos() != null;
         table.applyChange(() -> {
             replication.adoptHistory(history);
             if (!replication.getForkedOrdinals().isEmpty() || table.getBatch() == 0) {
                 table.setProvenNanos(null);
             }
         });
+        hasHadTable &= table.getBatch() > 0;
         changeListener.run();
         return replication.createRequest(
                 SubscriptionRequest.Content.REPLICA, SubscriptionRequest.NO_FEATURES, RowStream.UNLIMITED_BYTES);
@@ -93,7 +102,7 @@ public final class ReplicaConsumer implements StreamConsumer {
         }
         table.applyChange(() -> {
             table.getReplication().setPosition(progress.position());
-            if (progress.endsBatch() && (progress.caughtUp() || table.getProvenNanos() != null)) {
+            if (progress.endsBatch() && (progress.caughtUp() || hasHadTable || table.getProvenNanos() != null)) {
                 table.setProvenNanos(convertProofs(progress.provenNanos()));
             }
         });

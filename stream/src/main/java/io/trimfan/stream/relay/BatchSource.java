@@ -12,14 +12,18 @@ public final class BatchSource {
     public static final int MIN_ALLOWANCE_BYTES = 256 << 10;
 
     /** 500 to 750 ms, for which roots still delay a batch. */
-    private static final int TIMEOUT_TICK_COUNT = 3;
+    private static final int MAX_SILENT_TICK_COUNT = 3;
+
+    /** A relay that sends rows may be catching up, which a new connection would only delay. */
+    private static final int MAX_LATE_TICK_COUNT = 6;
 
     private final String ownAddress;
     private @Nullable String relayAddress;
     private long epochId;
     private int leaseTickCount;
+    private int silentTickCount;
     private int lateTickCount;
-    private boolean hasReceivedBatch;
+    private boolean hasReceivedBlock;
     private String lateRelayAddress = "";
     private boolean isUnreachable;
 
@@ -45,19 +49,20 @@ public final class BatchSource {
     public void followRelay(String address, long relayEpochId) {
         relayAddress = address;
         epochId = relayEpochId;
-        hasReceivedBatch = false;
+        hasReceivedBlock = false;
         leaseTickCount = 0;
+        silentTickCount = 0;
         lateTickCount = 0;
     }
 
-    /** The table has caught up with a recent batch. */
-    public void recordBatch() {
-        hasReceivedBatch = true;
-        lateTickCount = 0;
+    public void recordProgress(boolean isCaughtUp) {
+        hasReceivedBlock = true;
+        silentTickCount = 0;
+        lateTickCount = isCaughtUp ? 0 : lateTickCount;
     }
 
     public void handleFailure() {
-        leaveLateRelay(!hasReceivedBatch);
+        leaveLateRelay(!hasReceivedBlock);
     }
 
     public void leaveRelay() {
@@ -68,7 +73,7 @@ public final class BatchSource {
     public void handleTick(long currentEpochId, long allowanceBytes) {
         if (++leaseTickCount >= LEASE_TICK_COUNT || currentEpochId != epochId || allowanceBytes < MIN_ALLOWANCE_BYTES) {
             leaveRelay();
-        } else if (++lateTickCount >= TIMEOUT_TICK_COUNT) {
+        } else if (++silentTickCount >= MAX_SILENT_TICK_COUNT || ++lateTickCount >= MAX_LATE_TICK_COUNT) {
             leaveLateRelay(false);
         }
     }

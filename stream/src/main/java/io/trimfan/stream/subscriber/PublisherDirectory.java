@@ -44,7 +44,7 @@ public final class PublisherDirectory {
     private static final int MAX_COMMON_LAG_TICK_COUNT = 20;
 
     /** After a takeover, only the active publisher has the new epoch at first. Subscribers wait this long for the standbys. */
-    private static final int MAX_STANDBY_WAIT_TICK_COUNT = 12;
+    private static final int MAX_STANDBY_WAIT_TICK_COUNT = 40;
 
     private final Connector connector;
     private final Handshake handshake;
@@ -137,7 +137,7 @@ public final class PublisherDirectory {
     private List<Entry> listSources() {
         List<Entry> entries = listCurrentEntries(_ -> true);
         List<Entry> standbys = listCurrentStandbys();
-        if (standbys.size() < MIN_EXCLUSIVE_STANDBY_COUNT && standbyWaitTickCount == 0) {
+        if (standbys.size() < MIN_EXCLUSIVE_STANDBY_COUNT && !isWaitingForStandbys()) {
             return preferEntries(entries, entry -> !entry.getStatus().lagging());
         }
         // If most standbys lag, the active publisher is the likely cause, and the others are about to lag too.
@@ -150,6 +150,11 @@ public final class PublisherDirectory {
                 standbys,
                 entry -> !entry.getStatus().lagging()
                         || (isLagCommon && entry.lagTickCount < MAX_COMMON_LAG_TICK_COUNT));
+    }
+
+    private boolean isWaitingForStandbys() {
+        return standbyWaitTickCount > 0
+                && listStatuses().stream().filter(status -> !status.active()).count() >= MIN_EXCLUSIVE_STANDBY_COUNT;
     }
 
     private List<Entry> listCurrentStandbys() {

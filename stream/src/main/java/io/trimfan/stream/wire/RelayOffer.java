@@ -5,6 +5,6 @@ package io.trimfan.stream.wire;
  *
  * @param address where the subscriber's own relay listens
  * @param lateRelayAddress the relay that the subscriber has just left for being late or unreachable, or an empty string
- * @param isUnreachable whether the connection to that relay has failed before its first batch
+ * @param isUnreachable whether the connection to that relay has failed before its first block
  */
 public record RelayOffer(String address, String lateRelayAddress, boolean isUnreachable) {}
