@@ -33,6 +33,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the dashboard and the alerts in a Prometheus server that scrapes a cluster with every kind of node. Some series exist only after a
@@ -150,6 +152,13 @@ class MonitoringTest {
         waitUntilAsserted(() -> assertThat(countCandidates("2")).isZero());
         assertThat(countCandidates("6")).isPositive();
         assertThat(countCandidates("1")).isGreaterThanOrEqualTo(initialCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fetch_seconds_sum", "write_seconds_sum", "fetched_bytes_total", "written_bytes_total"})
+    void storeNodesMeasureTheirRequests(String name) {
+        waitUntilAsserted(() -> assertThat(prometheus.runQuery("trimfan_store_%s > 0".formatted(name)))
+                .isNotEmpty());
     }
 
     @Test

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * A running canary, as one root sees it.
  *
  * @param leafIds the leaves that run the canary: of this root's subset those that answer, and of the others those that report it
+ * @param usedLeafCount the model's leaves that this root uses
  * @param leafCount all of the model's leaves
- * @param isOnUnknownLeaves whether a leaf should run the canary that is neither in this root's subset nor in its reading of the registry
+ * @param isOnUnusedLeaves whether a leaf outside this root's subset should run the canary
+ * @param isUnserved whether no leaf runs it, as far as the root and the registry can tell
  * @param features null unless the root's leaves have announced both versions
  * @param analysis of this root's traffic since the canary began
  */
@@ -31,8 +33,10 @@ public record Rollout(
         String stableVersion,
         Canary canary,
         List<String> leafIds,
+        long usedLeafCount,
         int leafCount,
-        boolean isOnUnknownLeaves,
+        boolean isOnUnusedLeaves,
+        boolean isUnserved,
         @Nullable FeatureChanges features,
         Analysis analysis) {
     public record FeatureChanges(List<String> added, List<String> removed) {}
@@ -61,30 +65,33 @@ public record Rollout(
                 .toList();
         Signature before = findSignature(replicas, model, deployment.stableVersion());
         Signature after = findSignature(replicas, model, canary.version());
-        boolean isOnUnknownLeaves = replicas.stream()
-                .anyMatch(replica -> replica.health() == Health.STANDBY
-                        && canary.isHeldByLeaf(replica.leafId())
-                        && !registeredLeaves.containsKey(replica.leafId()));
+        List<String> unusedLeafIds = replicas.stream()
+                .filter(replica -> replica.health() == Health.STANDBY)
+                .map(ReplicaStatus::leafId)
+                .toList();
+        List<String> unusedCanaryLeafIds =
+                unusedLeafIds.stream().filter(canary::isHeldByLeaf).toList();
+        boolean isUnserved = leafIds.isEmpty() && registeredLeaves.keySet().containsAll(unusedCanaryLeafIds);
         Analysis analysis = Analysis.of(CanaryReport.merge(model, canary, reports), deployment.thresholds());
         return new Rollout(
                 model,
                 deployment.stableVersion(),
                 canary,
                 leafIds,
+                replicas.size() - unusedLeafIds.size(),
                 replicas.size(),
-                isOnUnknownLeaves,
+                !unusedCanaryLeafIds.isEmpty(),
+                isUnserved,
                 before == null || after == null
                         ? null
                         : new FeatureChanges(after.listNamesNotIn(before), before.listNamesNotIn(after)),
-                leafIds.isEmpty() && !isOnUnknownLeaves
-                        ? analysis.addObjection("no leaf that answers runs the canary")
-                        : analysis);
+                isUnserved ? analysis.addObjection("no leaf that answers runs the canary") : analysis);
     }
 
     List<Problem> findProblems() {
         List<Problem> problems = new ArrayList<>();
         String subject = "The canary of model %s, version %s,".formatted(model, canary.version());
-        if (leafIds.isEmpty() && !isOnUnknownLeaves) {
+        if (isUnserved) {
             problems.add(
                     new Problem(Severity.WARNING, subject + " runs on no leaf that answers, so it gets no traffic."));
         }

@@ -31,9 +31,9 @@ function createShareBar({ canary, leaf_ids, leaf_count }) {
   return createElement("div", "bar", share);
 }
 
-function createFacts({ leaf_ids, is_on_unknown_leaves, features, analysis }) {
+function createFacts({ leaf_ids, is_on_unused_leaves, features, analysis }) {
   const facts = {
-    Leaves: formatNames(leaf_ids) + (is_on_unknown_leaves ? "; also assigned to leaves that this root does not use" : ""),
+    Leaves: formatNames(leaf_ids) + (is_on_unused_leaves ? "; this root does not use all of the canary's leaves" : ""),
     "Added features": features ? formatNames(features.added) : "unknown to this root",
     "Removed features": features ? formatNames(features.removed) : "unknown to this root",
     Requests: `canary ${formatNumber(analysis.canary.request_count)}, stable ${formatNumber(analysis.stable.request_count)}`,

@@ -104,6 +104,14 @@ class OverviewTest {
     }
 
     @Test
+    void canaryOutsideTheSubsetIsJudgedByTheRegistry() {
+        assertThat(createOverview().rollouts().getFirst().leafIds()).containsExactly("p0-5", "p14-7", "p28-5");
+
+        List.of("p0-5", "p14-7", "p28-5").forEach(leafId -> cluster.leaves.get(leafId).version = "7");
+        assertThat(listProblems()).singleElement().asString().contains("model click", "runs on no leaf");
+    }
+
+    @Test
     void leafThatHasLeftIsAProblem() {
         cluster.leaves.remove("p0-4");
         cluster.departures.add(new ClusterReport.Departure("p0-4", "p0", NOW));
