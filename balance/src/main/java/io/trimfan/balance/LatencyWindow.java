@@ -25,11 +25,22 @@ public final class LatencyWindow {
 
     /** Returns the latency that a share {@code quantile}, from 0 to below 1, does not exceed. It is 0 before the first sample. */
     public synchronized long getQuantileNanos(double quantile) {
+        sortSamples();
+        return sorted.length == 0 ? 0 : sorted[(int) (quantile * sorted.length)];
+    }
+
+    /** Returns the share of the latencies that exceed {@code latencyNanos}. Equal ones may count either way. */
+    public synchronized double getShareAbove(long latencyNanos) {
+        sortSamples();
+        int position = Arrays.binarySearch(sorted, latencyNanos);
+        return (double) (sorted.length - Math.abs(position + 1)) / Math.max(1, sorted.length);
+    }
+
+    private void sortSamples() {
         if (unsortedCount > sorted.length / SORT_DIVISOR) {
             sorted = Arrays.copyOf(ring, (int) Math.min(sampleCount, MAX_SAMPLE_COUNT));
             Arrays.sort(sorted);
             unsortedCount = 0;
         }
-        return sorted.length == 0 ? 0 : sorted[(int) (quantile * sorted.length)];
     }
 }

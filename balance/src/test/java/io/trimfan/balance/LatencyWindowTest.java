@@ -24,5 +24,8 @@ class LatencyWindowTest {
 
         assertThat(window.getQuantileNanos(0)).isZero();
         assertThat(window.getQuantileNanos(0.5)).isEqualTo(512);
+        assertThat(window.getShareAbove(-1)).isOne();
+        assertThat(window.getShareAbove(767)).isEqualTo(0.25);
+        assertThat(window.getShareAbove(5000)).isZero();
     }
 }

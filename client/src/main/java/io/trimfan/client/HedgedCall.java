@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +100,7 @@ final class HedgedCall<Q, R> {
                 0,
                 call.deadline().toNanos());
         callClass = CallClass.of(targetNames, deadlineNanos, requestBytes);
-        slowAgeNanos = policy.getSlowAgeNanos(callClass, deadlineNanos);
+        slowAgeNanos = policy.drawSlowAgeNanos(callClass, deadlineNanos, ThreadLocalRandom.current());
     }
 
     /** A protobuf message reports its size without being serialized. */
@@ -131,7 +132,9 @@ final class HedgedCall<Q, R> {
         context.run(() -> attempt.openCall = connection.startCall(
                 call, headers, timeout, outcome -> serializer.execute(() -> finishAttempt(attempt, outcome))));
         if (fallback == null) {
-            setTimer(Math.max(slowAgeNanos, deadlineNanos / FIRST_CHECK_DIVISOR), () -> checkAttempt(attempt, false));
+            setTimer(
+                    Math.clamp(slowAgeNanos, deadlineNanos / FIRST_CHECK_DIVISOR, getLastAttemptNanos()),
+                    () -> checkAttempt(attempt, false));
         }
     }
 
@@ -161,9 +164,13 @@ final class HedgedCall<Q, R> {
         }
     }
 
-    /** A root needs some of the deadline to answer with anything. */
     private boolean hasTimeForAttempt() {
-        return getElapsedNanos() < deadlineNanos - deadlineNanos / 4;
+        return getElapsedNanos() < getLastAttemptNanos();
+    }
+
+    /** A root needs some of the deadline to answer with anything. */
+    private long getLastAttemptNanos() {
+        return deadlineNanos - deadlineNanos / 4;
     }
 
     private void tryAnotherAttempt(Reason reason) {

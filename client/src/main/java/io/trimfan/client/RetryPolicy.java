@@ -7,6 +7,7 @@ import io.trimfan.balance.HedgePolicy;
 import io.trimfan.balance.LatencyWindow;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides whether a request is unusually slow, and whether another attempt is affordable. An attempt sends the request
@@ -97,13 +98,17 @@ final class RetryPolicy {
     }
 
     /**
-     * Returns the age above which an attempt is slow, which is 0 before the first response. If too many calls take two thirds of their deadline,
-     * the budget selects among them, since a later hedge would rarely end in time.
+     * Returns the age above which a new call is slow, which is 0 before the first response. A hedge after two thirds of the deadline rarely ends
+     * in time. So if too many calls take longer, a random part of them is slow from then on, and the share of slow calls stays the same.
      */
-    long getSlowAgeNanos(CallClass callClass, long deadlineNanos) {
-        return Math.min(
-                latencies.getUnchecked(callClass.withAnySize()).getQuantileNanos(SLOW_QUANTILE),
-                deadlineNanos - deadlineNanos / 3);
+    long drawSlowAgeNanos(CallClass callClass, long deadlineNanos, RandomGenerator random) {
+        LatencyWindow window = latencies.getUnchecked(callClass.withAnySize());
+        long quantileNanos = window.getQuantileNanos(SLOW_QUANTILE);
+        long usefulNanos = deadlineNanos - deadlineNanos / 3;
+        return quantileNanos > usefulNanos
+                        && random.nextDouble() * window.getShareAbove(usefulNanos) < 1 - SLOW_QUANTILE
+                ? usefulNanos
+                : quantileNanos;
     }
 
     boolean isHedgeLikelyToEnd(CallClass callClass, long remainingNanos) {

@@ -17,6 +17,7 @@ class RetryPolicyTest {
     private static final long MILLISECOND = 1_000_000;
     private static final int SMALL_BYTES = 800;
 
+    private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
     private final RetryPolicy policy = new RetryPolicy(() -> nowNanos);
 
@@ -41,8 +42,7 @@ class RetryPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, 25, 40, true", "10, 25, 24, false", "20, 80, 60, false", "20, 120, 79, false", "20, 120, 80, true"
-    })
+    @CsvSource({"10, 25, 40, true", "10, 25, 24, false", "20, 80, 60, false"})
     void onlyUnusualLatencyIsHedged(int minMillis, int maxMillis, int elapsedMillis, boolean expected) {
         new SplittableRandom(1)
                 .longs(200, minMillis * MILLISECOND, maxMillis * MILLISECOND)
@@ -76,6 +76,23 @@ class RetryPolicyTest {
             assertThat(policy.isHedgeLikelyToEnd(callClass, 39 * MILLISECOND)).isFalse();
             assertThat(policy.isHedgeLikelyToEnd(callClass, 41 * MILLISECOND)).isTrue();
         }
+    }
+
+    /** Other models' calls could pay for far more hedges, which all would go to this model's leaves. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 50})
+    void fewCallsAreHedgedInTimeIfManyAreLate(int latePercent) {
+        long deadlineNanos = 120 * MILLISECOND;
+        for (int count = 0; count < 1000; count++) {
+            recordLatency((count % 100 < latePercent ? 110 : 20) * MILLISECOND, deadlineNanos, Set.of(), SMALL_BYTES);
+        }
+
+        long hedgeCount = IntStream.range(0, 10_000)
+                .filter(count ->
+                        count % 100 < latePercent && isUnusuallySlow(80 * MILLISECOND, deadlineNanos, Set.of()))
+                .count();
+
+        assertThat(hedgeCount).isBetween(250L, 350L);
     }
 
     /** Calls with a deadline of 1 s take 330 ms, and alternate with other calls. */
@@ -196,7 +213,9 @@ class RetryPolicyTest {
     }
 
     private boolean isUnusuallySlow(long ageNanos, long deadlineNanos, Set<String> targetNames) {
-        return ageNanos >= policy.getSlowAgeNanos(CallClass.of(targetNames, deadlineNanos, SMALL_BYTES), deadlineNanos);
+        return ageNanos
+                >= policy.drawSlowAgeNanos(
+                        CallClass.of(targetNames, deadlineNanos, SMALL_BYTES), deadlineNanos, random);
     }
 
     private long acquireAll(RetryPolicy.Reason reason) {

@@ -70,7 +70,7 @@ class SimulatedBalancer {
     }
 
     long getHedgeDelayNanos() {
-        return Math.max(DEADLINE_NANOS / 3, policy.getSlowAgeNanos(CALL_CLASS, DEADLINE_NANOS));
+        return Math.max(DEADLINE_NANOS / 3, policy.drawSlowAgeNanos(CALL_CLASS, DEADLINE_NANOS, environment.random()));
     }
 
     boolean isHedgeLikelyToEnd(int index, long remainingNanos) {
