@@ -138,6 +138,15 @@ public final class PeerMonitor {
         return ageNanos >= HEDGE_LATENCY_FACTOR * estimateLatencyNanos(nowNanos);
     }
 
+    /** Whether this peer's calls have taken at most twice as long as {@code other}'s, apart from stalls and however long ago. */
+    public boolean isUsuallyAsQuickAs(PeerMonitor other) {
+        return getUsualLatencyNanos() <= 2 * (other.getUsualLatencyNanos() + (double) NOISE_NANOS);
+    }
+
+    private synchronized double getUsualLatencyNanos() {
+        return usualLatencyNanos;
+    }
+
     /**
      * Whether the peer is presumed to have failed, which lasts until its next answer. It should then get no new calls while there
      * is another, and its pending calls should fail over without spending a hedge.

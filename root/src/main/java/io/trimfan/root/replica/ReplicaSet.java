@@ -36,8 +36,6 @@ public final class ReplicaSet {
     /** However many replicas are down, they get as many connection attempts as this many would. */
     private static final int MAX_RECONNECTING_COUNT = 3;
 
-    private static final long QUICK_LATENCY_NANOS = MILLISECONDS.toNanos(10);
-
     private final WorkerContext context;
     private final HedgePolicy hedgePolicy;
     private final ReplicaOrder order;
@@ -111,11 +109,11 @@ public final class ReplicaSet {
         return hasConnection(connection -> !connection.hasCapacity());
     }
 
-    /** Whether a connection is silent, and no other is quick. Another worker's connection to the same leaf may still work. */
+    /** Whether a connection is ejected, and no other is usually about as quick. Another worker's connection to the same leaf may still work. */
     boolean isStalled(long nowNanos) {
-        return hasConnection(connection -> connection.isEjected(nowNanos))
-                && !hasConnection(
-                        connection -> connection.getMonitor().estimateLatencyNanos(nowNanos) <= QUICK_LATENCY_NANOS);
+        return hasConnection(ejected -> ejected.isEjected(nowNanos)
+                && !hasConnection(other ->
+                        !other.isEjected(nowNanos) && other.getMonitor().isUsuallyAsQuickAs(ejected.getMonitor())));
     }
 
     List<Replica> getReplicas() {

@@ -153,18 +153,15 @@ class ReplicaSetTest {
     }
 
     @Test
-    void partitionIsStalledOnlyIfAConnectionIsSilentAndNoOtherIsQuick() {
-        worker.connections.get("d").getMonitor().recordRequest(-MILLISECONDS.toNanos(50));
-        assertThat(replicas.isStalled(0)).isFalse();
+    void partitionIsStalledOnlyIfAConnectionIsSilentAndNoOtherIsAsQuick() {
+        recordLatencies(10 * STEP_NANOS, Set.of("a"));
+        worker.connections.get("d").getMonitor().recordRequest(nowNanos);
+        assertThat(replicas.isStalled(nowNanos + STEP_NANOS)).isFalse();
 
-        Stream.of("e", "a")
-                .forEach(
-                        leafId -> worker.connections.get(leafId).getMonitor().recordRequest(-MILLISECONDS.toNanos(20)));
-        assertThat(replicas.isStalled(0)).isTrue();
-
-        worker.connections.get("d").getMonitor().recordUntimedAnswer(0);
-        worker.connections.get("d").getMonitor().recordRequest(-MILLISECONDS.toNanos(20));
-        assertThat(replicas.isStalled(0)).isFalse();
+        worker.connections.get("e").getMonitor().recordRequest(nowNanos);
+        assertThat(replicas.isStalled(nowNanos)).isFalse();
+        // By then the slow replica's estimate has decayed.
+        assertThat(replicas.isStalled(nowNanos + 100 * STEP_NANOS)).isTrue();
     }
 
     @Test
