@@ -34,7 +34,7 @@ final class LoadTracker {
     /** A node is slow if the whole table would take longer, which is about the time that a rollback can wait. */
     private static final long TARGET_LOAD_NANOS = SECONDS.toNanos(20);
     /** Rates that differ by less are equal, within the noise of one interval. */
-    private static final double MIN_SPEEDUP = 1.3;
+    private static final double MIN_SPEEDUP = 1.6;
     /** A node that gets nothing from this many relays in a row cannot reach relays, as behind a firewall. */
     private static final int MAX_FAILURE_COUNT = 2;
     /** A child that is behind its source by less than this share of the table is waiting for it. */
