@@ -163,6 +163,7 @@ public final class LeafServer implements AutoCloseable {
                 options.partition() == null);
         LeafReporter reporter =
                 new LeafReporter(initialReport, scheduler, placement, this::readCounters, registry::reportLeaf);
+        tables.setUtilizationSource(reporter::getUtilization);
         Gauge.builder("trimfan.leaf.utilization", reporter::getUtilization).register(meterRegistry);
         Gauge.builder("trimfan.leaf.moving", () -> placement.isMoving() ? 1 : 0).register(meterRegistry);
         CompletableFuture<ModelManager> firstManager = new CompletableFuture<>();

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,6 +112,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private long minLoadNanos;
     private boolean ticking;
     private volatile Runnable listener = () -> {};
+    private volatile DoubleSupplier utilizationSource = () -> 0;
     private volatile TableState state = TableState.EMPTY;
 
     /** {@code scheduler} is that of {@code stream}. */
@@ -148,6 +150,11 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     /** Sets the partition whose replicas the publishers compare this leaf's capacity with. */
     public void setPartition(String newPartition) {
         partition = newPartition;
+    }
+
+    /** See {@link TableMemory#setUtilization}. The stream's thread calls {@code source}. */
+    public void setUtilizationSource(DoubleSupplier source) {
+        utilizationSource = source;
     }
 
     /** See {@link RowStream#setPublishers}. */
@@ -243,6 +250,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     private void runTick() {
         scheduler.schedule(TICK_NANOS, this::runTick);
+        memory.setUtilization(utilizationSource.getAsDouble());
         memory.setBusy(budget.hasNewFrames());
         long allowanceBytes = budget.updateBalance(scheduler.getNanoTime());
         memory.setReserveSize(computeReserveSize());

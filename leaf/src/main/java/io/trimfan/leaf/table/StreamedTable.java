@@ -178,7 +178,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
                 table.getByteSize(),
                 loadedFraction,
                 nowNanos - loadStartNanos,
-                loaded ? PACED_RELOAD_NANOS : TableMemory.PACED_LOAD_NANOS);
+                loaded ? PACED_RELOAD_NANOS : memory.getPacedLoadNanos());
     }
 
     @Override

@@ -112,7 +112,7 @@ public final class MemoryRegion {
                         getSize(),
                         COMMIT_LEAD_FACTOR * offset / getSize(),
                         System.nanoTime() - startNanos,
-                        TableMemory.PACED_LOAD_NANOS));
+                        memory.getPacedLoadNanos()));
             }
             NativeAllocator.advisePages(
                     getAddress() + offset,

@@ -15,8 +15,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The off-heap budget of all of a leaf's tables, and the registry of the threads that read them. Thread-safe. */
 public final class TableMemory {
-    /** The time of a new table's load on a busy leaf, for which a rollout waits. */
-    public static final long PACED_LOAD_NANOS = SECONDS.toNanos(8);
+    /** A rollout waits for a new table's load, so its pace adds at most this time. */
+    private static final long MAX_PACED_LOAD_NANOS = SECONDS.toNanos(8);
+
+    /** From this utilization on, a load takes that long. The network costs a machine about as much again as the scorers. */
+    private static final double FULL_PACING_UTILIZATION = 0.2;
 
     private static final long POLL_INTERVAL_NANOS = 20_000;
 
@@ -26,6 +29,7 @@ public final class TableMemory {
     private final long limitBytes;
     private final PageReserve reserve = new PageReserve(this::isBusy);
     private volatile boolean isBusy;
+    private volatile double utilization;
     private final AtomicLong usedBytes = new AtomicLong();
 
     /** One per decoder, which increments it before and after each frame. So it is odd during a frame. */
@@ -61,6 +65,16 @@ public final class TableMemory {
     /** While the leaf has frames to score, plain ones too, loads and the reserve are paced. */
     public void setBusy(boolean isLeafBusy) {
         isBusy = isLeafBusy;
+    }
+
+    /** Sets the share of their time that the scoring threads have recently used. */
+    public void setUtilization(double newUtilization) {
+        utilization = newUtilization;
+    }
+
+    /** Returns the time over which a new table's load should be spread. */
+    public long getPacedLoadNanos() {
+        return (long) (MAX_PACED_LOAD_NANOS * Math.min(1, utilization / FULL_PACING_UTILIZATION));
     }
 
     /**

@@ -49,6 +49,15 @@ final class TableMemoryTest {
         assertThat(computeDelayMillis(4L << 30, 0.5, 1_000)).isZero();
     }
 
+    @Test
+    void paceFollowsTheUtilization() {
+        memory.setUtilization(0.05);
+        assertThat(memory.getPacedLoadNanos()).isEqualTo(SECONDS.toNanos(2));
+
+        memory.setUtilization(0.9);
+        assertThat(memory.getPacedLoadNanos()).isEqualTo(SECONDS.toNanos(8));
+    }
+
     private long computeDelayMillis(long size, double loadedFraction, long elapsedMillis) {
         return NANOSECONDS.toMillis(memory.computeLoadDelayNanos(
                 size, loadedFraction, MILLISECONDS.toNanos(elapsedMillis), SECONDS.toNanos(8)));
