@@ -1,263 +1,230 @@
 package io.trimfan.root.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether one stage that requests pass through, such as the store or a partition, gets more work than it can do, and
- * measures its queueing delay. Thread-safe.
+ * Decides whether a stage outside the root, the store or a partition, gets more work than it can do, and then keeps a {@link
+ * RateLimit} for it. Thread-safe.
  *
- * <p>Such a stage has a <i>standing queue</i>: even its quickest answer is late, for a long time, and ever later. A slow replica
- * or a stalled connection delays only some answers, a pause delays them briefly, a slow stage by a constant time, and a dead
- * one gives none. Answers that no request waited for need not be ever later, since all roots share the store's queue.
+ * <p>A stage is <i>saturated</i> in an interval if it reports a long queue itself, or if even its quickest answer was late and it has
+ * fallen further behind. A slow replica or a stalled connection delays only some answers, a pause delays them briefly, a slow stage
+ * by a constant time, and a dead one gives none. So only overload saturates a stage in many consecutive intervals.
  */
 public final class QueueMonitor {
+    private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
     /** Longer than a busy host stalls a machine, and short enough that the backlog of twice the capacity drains in a second. */
-    private static final long MIN_STANDING_NANOS = MILLISECONDS.toNanos(400);
+    private static final int MIN_SATURATED_COUNT = 6;
 
-    /** A delay of this many timeouts is not observed any longer, because the backlog would take seconds to drain. */
-    private static final double MAX_DELAY_TIMEOUTS = 1.5;
+    /** While fewer requests miss the stage's answer, a limit would cost more than it saves. */
+    private static final double MAX_MISS_SHARE = 0.05;
 
-    /** A saturated stage keeps answering at its capacity, while a stalled one gives a few very late answers. */
-    private static final int MIN_SEVERE_SAMPLE_COUNT = 14;
-
-    /** Successive faults can make a partition's few answers ever later. */
-    private static final int MIN_STANDING_SAMPLE_COUNT = 9;
-
-    /** A pause or a slowdown raises the delay in at most two windows. */
-    private static final int MIN_GROWTH_COUNT = 3;
-
-    /** A smaller change of the latency, relative to the time that has passed, is noise. */
+    /** A smaller change of the delay, relative to the time that has passed, is noise. */
     private static final double MIN_GROWTH_RATE = 0.05;
 
-    /** A queue's delay grows no faster than time passes, so a jump well above that is a fault. */
-    private static final double MAX_GROWTH_RATE = 1.5;
+    /** A delay that falls faster than this is that of a backlog which has just drained. */
+    private static final double MIN_DRAIN_RATE = 0.25;
 
-    private static final long BASE_TIME_CONSTANT_NANOS = SECONDS.toNanos(3);
+    /** A longer timeout does not postpone the detection of overload, whose backlog grows meanwhile. */
+    private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
 
-    /** While every answer is overdue, at most this part of the timeout counts as the base latency. */
-    private static final double MAX_OVERDUE_BASE_SHARE = 0.125;
+    /** A frame's user features and fixed work cost about as much as this many candidates. */
+    private static final int FRAME_COST = 64;
 
-    /** Twice the store's read timeout. Refusals drain any queue sooner, so a stage that stays overdue for longer is merely slow. */
-    private static final long MAX_DRAIN_NANOS = SECONDS.toNanos(10);
+    private static final double SAMPLE_WEIGHT = 0.25;
 
-    /** A queue whose delay falls faster than this, relative to the time that passes, is the backlog of a pause. */
-    private static final double MIN_DRAIN_RATE = 0.5;
+    /** The answers of one interval. */
+    private static final class Interval {
+        final long startNanos;
+        long minDelayNanos = Long.MAX_VALUE;
+        double reportedNanos;
+        int answerCount;
+        long servedCost;
+        int missCount;
+        boolean hasExpiry;
 
-    /** A saturated store fails many fetches, so its overdue answers can be this far apart. A longer gap is an outage. */
-    private static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
+        /** For how long the stage had none of this root's work. */
+        long idleNanos;
 
-    /** A stage is also a bottleneck if it has starved this share of the requests in {@link #MIN_STARVED_WINDOW_COUNT} windows. */
-    private static final double MIN_STARVED_SHARE = 0.1;
-
-    /** A pause starves the requests of at most two windows. */
-    private static final int MIN_STARVED_WINDOW_COUNT = 4;
-
-    /** Bursts leave some windows unaffected, so this many of those cancel one starved window. */
-    private static final int STARVED_WINDOW_WEIGHT = 3;
-
-    /** The statistics are those of a window's latest samples. */
-    private static final int MAX_SAMPLE_COUNT = 128;
-
-    /** The queueing delay in one window: the median and the lowest latency, less the base latency. */
-    record Delay(double medianNanos, double minNanos) {
-        static final Delay NONE = new Delay(0, 0);
-
-        Delay max(Delay other) {
-            return new Delay(Math.max(medianNanos, other.medianNanos), Math.max(minNanos, other.minNanos));
+        Interval(long startNanos) {
+            this.startNanos = startNanos;
         }
     }
 
-    /** Whether the samples are times spent waiting, so that even a constant one is a queue. */
-    private final boolean measuresWait;
+    private final String name;
+    private final AdmissionController controller;
 
     @GuardedBy("this")
-    private final long[] samples = new long[MAX_SAMPLE_COUNT];
+    private Interval interval;
 
     @GuardedBy("this")
-    private long sampleCount;
+    private long answerNanos;
 
     @GuardedBy("this")
-    private boolean hasExpiry;
+    private long previousDelayNanos;
+
+    /** The delay that no refusal can shorten. */
+    @GuardedBy("this")
+    private double baseNanos;
+
+    /** The moving average of the intervals' mean reported queue time. */
+    @GuardedBy("this")
+    private double meanReportedNanos;
 
     @GuardedBy("this")
-    private boolean hadExpiryInPreviousWindow;
+    private double meanMissShare;
+
+    /** The highest queue time of the latest few answers. */
+    @GuardedBy("this")
+    private double peakReportedNanos;
+
+    // The totals of the latest consecutive saturated intervals.
+    @GuardedBy("this")
+    private int saturatedCount;
 
     @GuardedBy("this")
-    private long overdueSampleCount;
-
-    /** The length of the windows without answers since the latest overdue one. */
-    @GuardedBy("this")
-    private long gapNanos;
-
-    /** For how long answers have been overdue, less the time for which they were not, so that a rare cache hit does not reset it. */
-    @GuardedBy("this")
-    private long overdueNanos;
-
-    /** The usual latency outside overload. NaN before the first sample. */
-    @GuardedBy("this")
-    private double baseNanos = Double.NaN;
+    private long saturatedNanos;
 
     @GuardedBy("this")
-    private double previousMinNanos;
+    private long saturatedCost;
 
     @GuardedBy("this")
-    private long standingNanos;
+    private @Nullable RateLimit limit;
 
-    @GuardedBy("this")
-    private long standingSampleCount;
-
-    @GuardedBy("this")
-    private int growthCount;
-
-    @GuardedBy("this")
-    private boolean bottleneck;
-
-    @GuardedBy("this")
-    private int starvedCount;
-
-    @GuardedBy("this")
-    private int starvationScore;
-
-    QueueMonitor(boolean measuresWait) {
-        this.measuresWait = measuresWait;
-    }
-
-    /** Records an answer, also one that came after its request had ended. Never record a timeout. */
-    public synchronized void recordLatency(long latencyNanos) {
-        samples[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = latencyNanos;
-    }
-
-    /** Records an answer that is overdue if {@code latencyNanos} exceeds {@code maxWaitNanos}. */
-    public synchronized void recordLatency(long latencyNanos, long maxWaitNanos) {
-        recordLatency(latencyNanos);
-        overdueSampleCount += latencyNanos > maxWaitNanos ? 1 : 0;
-    }
-
-    /** Records an answer that says that the work expired in a queue. That queue would have grown otherwise. */
-    public synchronized void recordExpiry(long latencyNanos) {
-        recordLatency(latencyNanos);
-        hasExpiry = true;
+    QueueMonitor(String name, AdmissionController controller, long nowNanos) {
+        this.name = name;
+        this.controller = controller;
+        interval = new Interval(nowNanos);
+        answerNanos = nowNanos;
     }
 
     /**
-     * Records that the latest sample's request has failed by waiting. A queue that lets new requests go first, or that empties by
-     * expiry, always has some quick samples, so it never looks like a standing one.
+     * Records an answer, also one after its request has ended. Never record a timeout.
+     *
+     * @param delayNanos the latency, less any service time that the stage reports
+     * @param queueNanos the part of the delay that the stage reports as a wait in its own queue, or 0
      */
-    synchronized void recordStarvation() {
-        starvedCount++;
+    public synchronized void recordAnswer(int candidateCount, long delayNanos, long queueNanos, long nowNanos) {
+        interval.servedCost += computeCost(candidateCount);
+        long idleNanos = nowNanos - delayNanos - answerNanos;
+        double sampleNanos = (double) Math.max(0, delayNanos - queueNanos);
+        if (idleNanos > 0) {
+            // None of this root's work was ahead, and only a reported queue can hold that of other roots.
+            baseNanos += SAMPLE_WEIGHT * (sampleNanos - baseNanos);
+            interval.idleNanos += idleNanos;
+        }
+        baseNanos = Math.min(baseNanos, sampleNanos);
+        peakReportedNanos = Math.max((double) queueNanos, (1 - SAMPLE_WEIGHT) * peakReportedNanos);
+        recordDelay(delayNanos, queueNanos, nowNanos);
     }
 
-    /** Whether the stage has had a standing queue in the latest window, or at any time during the present overload. */
-    synchronized boolean isBottleneck() {
-        return bottleneck;
+    /** Records a request that needed nothing of the stage, which says nothing about its delay. */
+    public synchronized void recordBypass(int candidateCount) {
+        interval.servedCost += computeCost(candidateCount);
     }
 
-    /** {@code limited} tells that the root is overloaded, so that the concurrency limit applies. */
-    synchronized Delay closeWindow(ResponseWindow window, boolean limited) {
-        bottleneck &= limited;
-        if (sampleCount == 0) {
-            return closeEmptyWindow(window);
-        }
-        int keptCount = (int) Math.min(sampleCount, MAX_SAMPLE_COUNT);
-        Arrays.sort(samples, 0, keptCount);
-        double minNanos = (double) samples[0];
-        double medianNanos = (samples[(keptCount - 1) / 2] + samples[keptCount / 2]) / 2.0;
-        double growthRate = (minNanos - previousMinNanos) / (gapNanos + window.getLengthNanos());
-        baseNanos = measuresWait ? 0 : estimateBaseNanos(window, limited, minNanos, medianNanos, growthRate);
-        long netOverdueCount = 2 * overdueSampleCount - sampleCount;
-        long changeNanos = (gapNanos + window.getLengthNanos()) * netOverdueCount / sampleCount;
-        overdueNanos = Math.clamp(overdueNanos + changeNanos, 0, 2 * MAX_DRAIN_NANOS);
-        if (overdueSampleCount == sampleCount && overdueNanos < MAX_DRAIN_NANOS && growthRate > -MIN_DRAIN_RATE) {
-            // Other roots may have filled the queue before this one measured its base, and a full queue does not grow.
-            baseNanos = Math.min(baseNanos, MAX_OVERDUE_BASE_SHARE * window.getTimeoutNanos());
-            hasExpiry = true;
-        }
-        Delay delay = new Delay(medianNanos - baseNanos, minNanos - baseNanos);
-        if (delay.minNanos > window.getStandingDelayNanos()) {
-            bottleneck |= extendStandingQueue(window, delay, growthRate);
-        } else {
-            resetStandingQueue();
-        }
-        bottleneck |= updateStarvation(window);
-        previousMinNanos = minNanos;
-        sampleCount = 0;
-        overdueSampleCount = 0;
-        gapNanos = 0;
-        hadExpiryInPreviousWindow = hasExpiry;
-        hasExpiry = false;
-        return delay;
+    /** Records an answer that says that the work expired in a queue. That queue would have grown otherwise. */
+    public synchronized void recordExpiry(int candidateCount, long delayNanos, long nowNanos) {
+        interval.hasExpiry = true;
+        // A leaf with a queue drops a frame at no cost. Otherwise the frame has waited for the link, and used its
+        // capacity.
+        boolean hasUsedLink = peakReportedNanos < AdmissionController.TARGET_SHARE * controller.getTimeoutNanos();
+        interval.servedCost += hasUsedLink ? computeCost(candidateCount) : 0;
+        recordDelay(delayNanos, hasUsedLink ? 0 : delayNanos, nowNanos);
     }
 
-    @GuardedBy("this")
-    private boolean updateStarvation(ResponseWindow window) {
-        int maxScore = MIN_STARVED_WINDOW_COUNT * STARVED_WINDOW_WEIGHT;
-        // The backlog of a pause drains without arrivals.
-        boolean starved = starvedCount >= MIN_STARVED_SHARE * sampleCount && window.hasArrival();
-        starvationScore = Math.clamp(starvationScore + (starved ? STARVED_WINDOW_WEIGHT : -1), 0, maxScore);
-        starvedCount = 0;
-        return starvationScore == maxScore;
+    /** Records a request that has stopped waiting for the stage's answer. */
+    public synchronized void recordMiss() {
+        interval.missCount++;
     }
 
-    @GuardedBy("this")
-    private Delay closeEmptyWindow(ResponseWindow window) {
-        gapNanos += window.getLengthNanos();
-        if (overdueNanos > 0 && gapNanos < MAX_GAP_NANOS) {
-            return new Delay(previousMinNanos - baseNanos, previousMinNanos - baseNanos);
+    String getName() {
+        return name;
+    }
+
+    /** Whether the stage is overloaded. */
+    synchronized boolean hasLimit(long nowNanos) {
+        if (limit != null && limit.hasEnded(controller.getRefusalNanos(), nowNanos)) {
+            limit = null;
         }
-        gapNanos = 0;
-        overdueNanos = 0;
-        resetStandingQueue();
-        return Delay.NONE;
+        return limit != null;
+    }
+
+    synchronized boolean allowsRequest(long nowNanos) {
+        return limit == null || limit.allowsRequest(nowNanos);
+    }
+
+    synchronized void recordRequest(int candidateCount) {
+        if (limit != null) {
+            limit.recordRequest(computeCost(candidateCount));
+        }
+    }
+
+    /** Both bytes and CPU time are about proportional to this. */
+    private static long computeCost(int candidateCount) {
+        return (long) candidateCount + FRAME_COST;
     }
 
     @GuardedBy("this")
-    private double estimateBaseNanos(
-            ResponseWindow window, boolean limited, double minNanos, double medianNanos, double growthRate) {
-        if (Double.isNaN(baseNanos)) {
-            return medianNanos;
+    private void recordDelay(long delayNanos, long queueNanos, long nowNanos) {
+        answerNanos = nowNanos;
+        interval.minDelayNanos = Math.min(interval.minDelayNanos, delayNanos);
+        interval.reportedNanos += Math.min((double) queueNanos, controller.getTimeoutNanos());
+        interval.answerCount++;
+        if (nowNanos - interval.startNanos >= INTERVAL_NANOS) {
+            closeInterval(nowNanos - interval.startNanos, nowNanos);
+            previousDelayNanos = interval.minDelayNanos;
+            interval = new Interval(nowNanos);
         }
-        // A lone request met no queue, unless the stage is still working on requests that have timed out.
-        boolean hasNoBacklog = !window.hasIncompleteResponse()
-                || (!hasExpiry
-                        && Math.abs(growthRate) < MIN_GROWTH_RATE
-                        && sampleCount <= window.getResponseCount() + 1);
-        if (limited && window.hasLoneRequest() && hasNoBacklog) {
-            return Math.max(baseNanos, minNanos);
-        }
-        // Neither a growing queue nor the one that the limit maintains may become the base.
-        double errorNanos = Math.min(medianNanos - baseNanos, limited ? 0 : window.getStandingDelayNanos());
-        return baseNanos + errorNanos * Math.min(1, (double) window.getLengthNanos() / BASE_TIME_CONSTANT_NANOS);
-    }
-
-    /** Adds a window in which every answer was late, and returns whether the evidence now suffices. */
-    @GuardedBy("this")
-    private boolean extendStandingQueue(ResponseWindow window, Delay delay, double growthRate) {
-        standingNanos += window.getLengthNanos();
-        standingSampleCount += sampleCount;
-        if (!measuresWait && growthRate > MAX_GROWTH_RATE) {
-            growthCount = 1;
-        } else if (measuresWait || growthRate > MIN_GROWTH_RATE || (hasExpiry && hadExpiryInPreviousWindow)) {
-            // A saturated stage keeps expiring work, whereas a stall's backlog expires once.
-            growthCount++;
-        } else if (!hasExpiry) {
-            growthCount = 0;
-        }
-        boolean isSevere = delay.minNanos > MAX_DELAY_TIMEOUTS * window.getTimeoutNanos()
-                && standingSampleCount >= MIN_SEVERE_SAMPLE_COUNT;
-        return delay.minNanos > window.getOverloadDelayNanos()
-                && growthCount >= MIN_GROWTH_COUNT
-                && standingSampleCount >= MIN_STANDING_SAMPLE_COUNT
-                && (standingNanos >= MIN_STANDING_NANOS || isSevere);
     }
 
     @GuardedBy("this")
-    private void resetStandingQueue() {
-        standingNanos = 0;
-        standingSampleCount = 0;
-        growthCount = 0;
+    private void closeInterval(long lengthNanos, long nowNanos) {
+        double timeoutNanos = controller.getTimeoutNanos();
+        double targetNanos = AdmissionController.TARGET_SHARE * Math.min(timeoutNanos, (double) MAX_TIMEOUT_NANOS);
+        // A queue of other roots' work that the stage does not report would otherwise raise the base without bound.
+        double standingNanos = interval.minDelayNanos - Math.min(baseNanos, 3 * targetNanos);
+        double growthRate = (double) (interval.minDelayNanos - previousDelayNanos) / lengthNanos;
+        double reportedNanos = interval.reportedNanos / interval.answerCount;
+        meanMissShare +=
+                SAMPLE_WEIGHT * (Math.min(1, (double) interval.missCount / interval.answerCount) - meanMissShare);
+        meanReportedNanos += SAMPLE_WEIGHT * (reportedNanos - meanReportedNanos);
+
+        // Expiry bounds a reported queue, so it is judged by the whole timeout.
+        boolean reportsQueue = Math.min(reportedNanos, meanReportedNanos) > timeoutNanos / 3;
+        boolean isSaturated =
+                reportsQueue || (standingNanos > targetNanos && (interval.hasExpiry || growthRate > MIN_GROWTH_RATE));
+        saturatedCount = isSaturated ? saturatedCount + 1 : 0;
+        saturatedNanos = isSaturated ? saturatedNanos + lengthNanos : 0;
+        saturatedCost = isSaturated ? saturatedCost + interval.servedCost : 0;
+
+        RateLimit current = hasLimit(nowNanos) ? limit : null;
+        if (current == null) {
+            // A longer timeout does not postpone the limit, since the backlog grows meanwhile.
+            boolean isHarmful = meanMissShare > MAX_MISS_SHARE || standingNanos > MAX_TIMEOUT_NANOS / 2.0;
+            // Without arrivals a burst is draining, although each of its answers is later than the previous one.
+            if (saturatedCount < MIN_SATURATED_COUNT
+                    || saturatedCost == 0
+                    || !isHarmful
+                    || !controller.hasArrivalSince(interval.startNanos)) {
+                return;
+            }
+            current = new RateLimit((double) saturatedCost / saturatedNanos, nowNanos);
+        }
+        // Pauses raise the mean at any load, so it may be twice the target.
+        double delayNanos = Math.max(standingNanos, reportedNanos - targetNanos);
+        // Other roots' work fills the gaps between this root's.
+        boolean hasOwnQueue = delayNanos < 2 * targetNanos && reportedNanos < targetNanos / 4;
+        long busyNanos = Math.max(1, lengthNanos - (hasOwnQueue ? interval.idleNanos : 0));
+        current.adjustRate(
+                new RateLimit.Sample(
+                        lengthNanos, busyNanos, interval.servedCost, delayNanos, growthRate < -MIN_DRAIN_RATE),
+                targetNanos,
+                nowNanos);
+        limit = current;
+        controller.addOverloadedStage(this);
     }
 }

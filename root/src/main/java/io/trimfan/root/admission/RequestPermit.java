@@ -13,36 +13,19 @@ import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.RecentRowSize;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** One request's share of the concurrency limit and of the memory, from {@link #start} until its release. Thread-safe. */
+/** One request's share of the root's capacity and memory, from {@link #start} until its release. Thread-safe. */
 public final class RequestPermit implements Permit {
-    /** A frame's user features and fixed work cost about as much as this many candidates. */
-    private static final int FRAME_COST = 64;
-
-    /**
-     * A request in progress.
-     *
-     * @param startNanos when its body had arrived; the time before is the client's
-     * @param hasSlowUpload whether the upload took so much of the timeout that the outcome says nothing about the root
-     */
-    record Share(
-            long startNanos,
-            long timeoutNanos,
-            boolean hasSlowUpload,
-            long cost,
-            int partitionCount,
-            Reservation memory) {}
+    /** A request in progress. */
+    private record Share(long timeoutNanos, int outputCount, Reservation memory) {}
 
     private final AdmissionController controller;
+    private final ThreadBacklog threadBacklog;
     private final long admissionNanos;
     private final RowMemory rowMemory;
 
     private volatile long socketWaitNanos;
-
-    @GuardedBy("this")
-    private long bodyNanos;
 
     @GuardedBy("this")
     private RecentRowSize rowSize = new RecentRowSize();
@@ -51,33 +34,21 @@ public final class RequestPermit implements Permit {
     private boolean isReleasedByCaller;
 
     @GuardedBy("this")
-    private boolean isComplete;
+    private boolean isWaiting;
 
     @GuardedBy("this")
     private @Nullable Share share;
 
     @GuardedBy("this")
-    private long maxWorkerWaitNanos;
-
-    @GuardedBy("this")
-    private OptionalLong scoredNanos = OptionalLong.empty();
-
-    @GuardedBy("this")
     private boolean startedUnderLoad;
-
-    @GuardedBy("this")
-    private boolean hasLargeRows;
 
     @GuardedBy("this")
     private boolean needsSample;
 
-    @GuardedBy("this")
-    private int extraOutputCount;
-
-    RequestPermit(AdmissionController controller, RowMemory rowMemory) {
+    RequestPermit(AdmissionController controller, ThreadBacklog threadBacklog, RowMemory rowMemory) {
+        this.threadBacklog = threadBacklog;
         this.controller = controller;
         admissionNanos = controller.getNanoTime();
-        bodyNanos = admissionNanos;
         this.rowMemory = rowMemory;
     }
 
@@ -93,7 +64,6 @@ public final class RequestPermit implements Permit {
 
     @Override
     public synchronized void acceptBody() {
-        bodyNanos = controller.getNanoTime();
         isReleasedByCaller = true;
         if (!controller.hasCapacity()) {
             throw createOverloadError();
@@ -107,41 +77,35 @@ public final class RequestPermit implements Permit {
 
     /** Whether the request's rows exceed the buffers of a worker, judging by its connection's recent ones. */
     public synchronized boolean hasLargeRows(ScoreQuery query, Catalog catalog) {
-        hasLargeRows = rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length)
+        return rowMemory.estimateRowBytes(rowSize, catalog, query.candidateIds().length)
                 > RowMemory.WORKER_BUFFER_BYTES;
-        return hasLargeRows;
-    }
-
-    /** Call before {@link #start}, so that the reserved memory covers the scores of models with several outputs. */
-    public synchronized void expectOutputs(List<String> partitions) {
-        extraOutputCount = rowMemory.getOutputCounts().countExtraOutputs(partitions);
     }
 
     public void recordOutputs(List<PartitionResult> results) {
         rowMemory.getOutputCounts().recordResults(results);
     }
 
-    /** Takes the share of a decoded request, or throws {@link Code#RESOURCE_EXHAUSTED}. */
-    public synchronized void start(ScoreQuery query, int partitionCount, Catalog catalog) {
+    /** Takes the share of a decoded request, which then waits for its worker. Throws {@link Code#RESOURCE_EXHAUSTED}. */
+    public synchronized void start(ScoreQuery query, List<String> partitions, Catalog catalog) {
         int candidateCount = query.candidateIds().length;
-        // Both bytes and CPU time are about proportional to the number of scores.
-        long cost = (long) (candidateCount + FRAME_COST) * Math.max(1, partitionCount);
-        long timeoutNanos = query.timeout().toNanos();
-        Reservation memory =
-                rowMemory.reserveEstimate(rowSize, catalog, candidateCount, partitionCount + extraOutputCount);
+        int outputCount = partitions.size() + rowMemory.getOutputCounts().countExtraOutputs(partitions);
+        Reservation memory = rowMemory.reserveEstimate(rowSize, catalog, candidateCount, outputCount);
         needsSample = rowMemory.needsSample(rowSize, candidateCount);
-        if (!controller.tryStartRequest(cost)) {
+        if (!controller.tryStartRequest(query, partitions)) {
             memory.close();
             throw createOverloadError();
         }
         startedUnderLoad = controller.isUnderLoad();
-        share = new Share(
-                bodyNanos, timeoutNanos, bodyNanos - admissionNanos > timeoutNanos / 2, cost, partitionCount, memory);
+        share = new Share(query.timeout().toNanos(), outputCount, memory);
+        setWaiting(true);
     }
 
-    /** Records how long one of the request's tasks waited for its worker after it was due. */
-    public synchronized void recordWorkerWait(long waitNanos) {
-        maxWorkerWaitNanos = Math.max(maxWorkerWaitNanos, waitNanos);
+    /** Tells whether the request is ready for one of the root's threads, and has not got one yet. */
+    public synchronized void setWaiting(boolean waiting) {
+        if (share != null && waiting != isWaiting) {
+            isWaiting = waiting;
+            threadBacklog.addWaiting(waiting ? 1 : -1, controller.getNanoTime());
+        }
     }
 
     /** Whether {@link #reserveBySample} must precede the fetch. */
@@ -151,14 +115,12 @@ public final class RequestPermit implements Permit {
 
     /** Reserves for {@code candidateCount} rows like those of {@code sample}, or throws {@link Code#RESOURCE_EXHAUSTED}. */
     public synchronized void reserveBySample(FetchedRows sample, int candidateCount) {
-        rowMemory.reserveBySample(
-                rowSize, requireNonNull(share).memory, sample, candidateCount, share.partitionCount + extraOutputCount);
+        rowMemory.reserveBySample(rowSize, requireNonNull(share).memory, sample, candidateCount, share.outputCount);
     }
 
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
     public synchronized void reserveRows(FetchedRows user, FetchedRows candidates) {
-        rowMemory.reserveRows(
-                rowSize, requireNonNull(share).memory, user, candidates, share.partitionCount + extraOutputCount);
+        rowMemory.reserveRows(rowSize, requireNonNull(share).memory, user, candidates, share.outputCount);
     }
 
     /** Call just before the request sends its first frames. Throws {@link Code#RESOURCE_EXHAUSTED} if the link is congested. */
@@ -166,18 +128,16 @@ public final class RequestPermit implements Permit {
         if (!controller
                 .getLinkBacklog()
                 .tryAdmit(requireNonNull(share).timeoutNanos, sendsLargeRows, controller.getNanoTime())) {
-            share.memory.close();
-            controller.cancelRequest(share);
-            share = null;
+            release();
             throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root's network link is overloaded; retry later");
         }
     }
 
-    /** Ends the engine's use of the permit. {@code complete} tells that the store and every partition answered in time. */
-    public synchronized void finishScoring(boolean complete) {
-        isComplete = complete;
-        scoredNanos = OptionalLong.of(controller.getNanoTime());
-        if (!isReleasedByCaller) {
+    /** Ends the engine's use of the permit. The response then waits for an API thread, if the caller has one. */
+    public synchronized void finishScoring() {
+        if (isReleasedByCaller) {
+            setWaiting(true);
+        } else {
             release();
         }
     }
@@ -194,22 +154,11 @@ public final class RequestPermit implements Permit {
     public synchronized void release() {
         if (share != null) {
             share.memory.close();
-            long nowNanos = controller.getNanoTime();
-            long encodingNanos = nowNanos - scoredNanos.orElse(nowNanos);
-            controller.finishRequest(
-                    share, maxWorkerWaitNanos, encodingNanos, isComplete, isStarved(share, encodingNanos, nowNanos));
+            setWaiting(false);
+            threadBacklog.recordCompletion(controller.getNanoTime());
+            controller.finishRequest();
             share = null;
         }
-    }
-
-    /** Whether the request has failed by waiting for the root's threads. Large rows wait for a worker of their own. */
-    @GuardedBy("this")
-    private boolean isStarved(Share finished, long encodingNanos, long nowNanos) {
-        long timeoutNanos = Math.max(finished.timeoutNanos, ScoreQuery.DEFAULT_TIMEOUT.toNanos());
-        return (!isComplete || nowNanos - finished.startNanos > timeoutNanos)
-                && maxWorkerWaitNanos + encodingNanos > timeoutNanos / 4
-                && !hasLargeRows
-                && wasUnderLoad();
     }
 
     @GuardedBy("this")

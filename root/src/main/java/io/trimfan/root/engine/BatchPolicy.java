@@ -3,8 +3,6 @@ package io.trimfan.root.engine;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.IntSupplier;
-
 /**
  * Decides from a worker's recent traffic how long a fan-out waits for others, and how many form a batch. Only the worker's thread
  * accesses it. See journal/request-batches.md.
@@ -21,9 +19,6 @@ final class BatchPolicy {
     /** The share of its spare time that a request may wait. */
     private static final int SPARE_TIME_DIVISOR = 8;
 
-    /** Under overload few requests are in progress. With fewer batches than this among them, the bottleneck would idle. */
-    private static final int MIN_CONCURRENT_BATCH_COUNT = 4;
-
     private static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
 
     // A sample moves an estimate by this share of their difference.
@@ -31,7 +26,6 @@ final class BatchPolicy {
     private static final double FAST_WEIGHT = 1.0 / 4;
 
     private final long maxWindowNanos;
-    private final IntSupplier concurrencyLimit;
     private long lastArrivalNanos;
     private double meanGapNanos = (double) MAX_GAP_NANOS;
     private double meanFrameCount;
@@ -40,9 +34,7 @@ final class BatchPolicy {
     private double meanGatherNanos;
     private double peakRequestCount;
 
-    /** {@code concurrencyLimit} supplies how many requests the root admits at a time. */
-    BatchPolicy(long maxWindowNanos, IntSupplier concurrencyLimit, long nowNanos) {
-        this.concurrencyLimit = concurrencyLimit;
+    BatchPolicy(long maxWindowNanos, long nowNanos) {
         this.maxWindowNanos = maxWindowNanos;
         lastArrivalNanos = nowNanos;
     }
@@ -82,7 +74,6 @@ final class BatchPolicy {
         }
         double size =
                 Math.min(MAX_WRITE_BYTES / Math.max(1, meanFrameBytes), windowNanos / 2.0 / Math.max(1, serialNanos));
-        size = Math.min(size, (double) concurrencyLimit.getAsInt() / MIN_CONCURRENT_BATCH_COUNT);
         // Callers that await each response before their next request send no more once all of them are in the batch.
         return Math.clamp((long) Math.min(size, Math.ceil(peakRequestCount)), 1, MAX_SIZE);
     }

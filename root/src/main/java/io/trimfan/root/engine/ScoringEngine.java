@@ -103,8 +103,7 @@ public final class ScoringEngine implements ScoringService {
                 connections.setCatalogRelay(catalogRelay);
             }
             WorkerLoad load = new WorkerLoad(clock.getAsLong());
-            BatchPolicy policy = new BatchPolicy(
-                    settings.maxBatchWait().toNanos(), context.admission()::getLimit, clock.getAsLong());
+            BatchPolicy policy = new BatchPolicy(settings.maxBatchWait().toNanos(), clock.getAsLong());
             workers.add(new Worker(
                     runtime.scheduler(),
                     runtime.connector(),

@@ -8,12 +8,14 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.snapshot.FeatureSnapshot;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.index.ResidentRows;
+import io.trimfan.root.admission.QueueMonitor;
 import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.fetch.GroupDemand;
 import io.trimfan.root.fetch.RequiredGroups;
 import io.trimfan.root.fetch.RowCache;
 import io.trimfan.root.fetch.RowLookup;
 import io.trimfan.root.metrics.Stage;
+import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import java.util.Arrays;
@@ -78,20 +80,18 @@ final class ScoringRequest implements FanOut.Listener {
     void submit() {
         runStep(() -> {
             targets = PartitionTarget.resolveTargets(query, context.view().getTopology());
-            permit.expectOutputs(Lists.transform(targets, PartitionTarget::partition));
-            permit.start(query, targets.size(), context.view().getCatalog());
-            long submitNanos = getNanoTime();
+            permit.start(
+                    query,
+                    Lists.transform(targets, PartitionTarget::partition),
+                    context.view().getCatalog());
             getWorker()
                     .scheduler()
-                    .execute(() -> getWorker()
-                            .steps()
-                            .addFirstStep(responseDueNanos, () -> runStep(() -> start(submitNanos))));
+                    .execute(() -> getWorker().steps().addFirstStep(responseDueNanos, () -> runStep(this::start)));
         });
     }
 
-    private void start(long submitNanos) {
+    private void start() {
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
-        permit.recordWorkerWait(getNanoTime() - submitNanos);
         requestId = getWorker().random().nextLong();
         targets = PartitionTarget.addCanaries(
                 targets,
@@ -124,6 +124,7 @@ final class ScoringRequest implements FanOut.Listener {
                         sample.getCompletion(),
                         Math.max(0, responseDueNanos - fetchNanos) / SAMPLE_TIMEOUT_DIVISOR,
                         responseDueNanos,
+                        permit,
                         () -> runStep(() -> {
                             permit.reserveBySample(sample.collectRows(), ids.length);
                             runOnMatchingWorker(this::fetchSnapshot);
@@ -166,22 +167,17 @@ final class ScoringRequest implements FanOut.Listener {
         CompletableFuture<?> fetch = CompletableFuture.allOf(user.getCompletion(), candidates.getCompletion());
         // A slow store gets two thirds of the time, which leaves enough to score the cached candidates.
         long maxWaitNanos = (responseDueNanos - startNanos) * 2 / 3;
-        var _ = fetch.thenRun(() -> {
-            // An outage fails fetches after varying times, which would look like a growing queue.
-            if (user.isAnswered() && candidates.isAnswered()) {
-                context.admission().getStoreQueue().recordLatency(getNanoTime() - startNanos, maxWaitNanos);
-            }
-        });
+        recordStoreAnswer(lookup, fetch, startNanos);
 
         getWorker()
                 .runWhenDone(
                         fetch,
                         maxWaitNanos,
                         responseDueNanos,
+                        permit,
                         () -> runStep(() -> {
                             long elapsedNanos = getNanoTime() - startNanos;
                             context.metrics().recordStage(Stage.FETCH, elapsedNanos);
-                            permit.recordWorkerWait(elapsedNanos - maxWaitNanos);
                             FetchedRows userRows = user.collectRows();
                             FetchedRows fetched = candidates.collectRows();
                             FetchedRows allRows = fetchesValues ? fetched : held.addOtherRows(fetched);
@@ -203,6 +199,22 @@ final class ScoringRequest implements FanOut.Listener {
                         }));
     }
 
+    private void recordStoreAnswer(RowCache.RequestLookup lookup, CompletableFuture<?> fetch, long startNanos) {
+        QueueMonitor store = context.admission().getStoreQueue();
+        int candidateCount = query.candidateIds().length;
+        if (fetch.isDone()) {
+            store.recordBypass(candidateCount);
+            return;
+        }
+        var _ = fetch.thenRun(() -> {
+            // An outage fails fetches after varying times, which would look like a growing queue.
+            if (lookup.user().isAnswered() && lookup.candidates().isAnswered()) {
+                long nowNanos = getNanoTime();
+                store.recordAnswer(candidateCount, nowNanos - startNanos, /* queueNanos= */ 0, nowNanos);
+            }
+        });
+    }
+
     /** Reassigns the request if its fetch has disproved the estimate of its row size. */
     private void runOnMatchingWorker(Runnable step) {
         boolean hasLargeRows = permit.hasLargeRows(query, context.view().getCatalog());
@@ -217,6 +229,7 @@ final class ScoringRequest implements FanOut.Listener {
 
     private void submitContinuation(Runnable step) {
         StepQueue steps = getWorker().steps();
+        permit.setWaiting(true);
         getWorker().scheduler().execute(() -> steps.addContinuation(responseDueNanos, () -> runStep(step)));
     }
 
@@ -266,9 +279,8 @@ final class ScoringRequest implements FanOut.Listener {
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
         permit.recordOutputs(scoreResult.results());
-        permit.finishScoring(fetchError == null
-                && scoreResult.timeline().fetchError() == null
-                && scoreResult.missingPartitions().isEmpty());
+        recordMisses(scoreResult);
+        permit.finishScoring();
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(fetchError == null ? scoreResult : scoreResult.withFetchError(fetchError));
         if (targets.stream().anyMatch(PartitionTarget::needsShadow)) {
@@ -281,13 +293,23 @@ final class ScoringRequest implements FanOut.Listener {
         }
     }
 
+    private void recordMisses(ScoreResult scoreResult) {
+        if (fetchError != null) {
+            context.admission().getStoreQueue().recordMiss();
+        }
+        for (MissingPartition missing : scoreResult.missingPartitions()) {
+            context.admission().getPartitionQueue(missing.partition()).recordMiss();
+        }
+    }
+
     @Override
     public void onError(RuntimeException error) {
-        permit.finishScoring(false);
+        permit.finishScoring();
         result.completeExceptionally(error);
     }
 
     private void runStep(Runnable step) {
+        permit.setWaiting(false);
         try {
             step.run();
         } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package io.trimfan.root.engine;
 
 import io.trimfan.core.snapshot.Projector;
 import io.trimfan.resident.payload.ResidentEncoder;
+import io.trimfan.root.admission.RequestPermit;
 import io.trimfan.root.replica.ConnectionPool;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.Scheduler;
@@ -26,23 +27,27 @@ record Worker(
         StepQueue steps,
         WorkerLoad load) {
     /** Runs {@code step} once, when {@code future} is done or after {@code maxWaitNanos}. See {@link StepQueue}. */
-    void runWhenDone(CompletableFuture<?> future, long maxWaitNanos, long responseDueNanos, Runnable step) {
+    void runWhenDone(
+            CompletableFuture<?> future,
+            long maxWaitNanos,
+            long responseDueNanos,
+            RequestPermit permit,
+            Runnable step) {
         if (future.isDone()) {
             step.run();
             return;
         }
-        AtomicBoolean started = new AtomicBoolean();
-        Runnable runOnce = () -> {
-            if (!started.getAndSet(true)) {
-                steps.addContinuation(responseDueNanos, step);
+        AtomicBoolean isReady = new AtomicBoolean();
+        Runnable enqueueOnce = () -> {
+            if (!isReady.getAndSet(true)) {
+                permit.setWaiting(true);
+                scheduler.execute(() -> steps.addContinuation(responseDueNanos, step));
             }
         };
-        Scheduler.ScheduledTask timeout = scheduler.schedule(maxWaitNanos, runOnce);
-        var _ = future.whenCompleteAsync(
-                (_, _) -> {
-                    timeout.cancel();
-                    runOnce.run();
-                },
-                scheduler);
+        Scheduler.ScheduledTask timeout = scheduler.schedule(maxWaitNanos, enqueueOnce);
+        var _ = future.whenComplete((_, _) -> {
+            enqueueOnce.run();
+            scheduler.execute(timeout::cancel);
+        });
     }
 }

@@ -454,7 +454,8 @@ public final class LeafConnection implements LinkListener {
         }
 
         monitor.recordServiceTime(reply.scoringNanos());
-        queue.recordLatency(nowNanos - request.sentNanos);
+        queue.recordAnswer(
+                request.rowCount, nowNanos - request.sentNanos - reply.scoringNanos(), reply.queueNanos(), nowNanos);
         pendingRequests.completeOldest(request.requestId, listener -> listener.onReply(reply, expected));
     }
 
@@ -479,7 +480,7 @@ public final class LeafConnection implements LinkListener {
             close(new IOException("the leaf rejected a request as expired before its timeout"));
         } else {
             if (expired) {
-                queue.recordExpiry(nowNanos - request.sentNanos);
+                queue.recordExpiry(request.rowCount, nowNanos - request.sentNanos, nowNanos);
             }
             pendingRequests.completeOldest(
                     request.requestId,

@@ -1,6 +1,6 @@
 package io.trimfan.root.scoring;
 
-/** One admitted request's share of the root's concurrency limit. */
+/** One admitted request's share of the root's capacity. */
 public interface Permit {
     /** Returns when the deadline started. */
     long getAdmissionNanos();

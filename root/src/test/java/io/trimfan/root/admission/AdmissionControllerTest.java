@@ -9,6 +9,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -16,12 +17,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionControllerTest {
     private static final long TIMEOUT_NANOS = ScoreQuery.DEFAULT_TIMEOUT.toNanos();
     private static final int CAPACITY_PER_SECOND = 1000;
-    private static final ScoreQuery QUERY =
-            new ScoreQuery(1, new long[900], InlineFeatures.NONE, ScoreQuery.DEFAULT_TIMEOUT, List.of(), List.of());
+    private static final int CANDIDATE_COUNT = 900;
+    private static final List<String> PARTITIONS = List.of("p0", "p1");
+    private static final ScoreQuery QUERY = new ScoreQuery(
+            1, new long[CANDIDATE_COUNT], InlineFeatures.NONE, ScoreQuery.DEFAULT_TIMEOUT, List.of(), List.of());
 
     private long nowNanos;
     private final AdmissionController controller = new AdmissionController(() -> nowNanos, new MemoryBudget(1 << 30));
@@ -59,7 +63,7 @@ class AdmissionControllerTest {
         nowNanos += MILLISECONDS.toNanos(1000);
         for (RequestPermit permit : permits) {
             nowNanos += MILLISECONDS.toNanos(5);
-            partition.recordLatency(nowNanos - permit.getAdmissionNanos());
+            recordAnswer(partition, nowNanos - permit.getAdmissionNanos());
             permit.release();
         }
 
@@ -68,19 +72,24 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void limitFallsToOneRequestOnSlowLinkAndRecovers() {
+    void rateFallsBelowTheThroughputOfASlowLinkAndRecovers() {
         offerLoad(500, 1000);
-        for (int index = 1; index <= 100; index++) {
-            RequestPermit permit = startRequest();
+        int admittedCount = 0;
+        for (int index = 1; index <= 50; index++) {
+            RequestPermit permit = controller.tryAdmit();
+            if (permit != null) {
+                permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
+                permit.release();
+                admittedCount += index > 10 ? 1 : 0;
+            }
             nowNanos += TIMEOUT_NANOS;
             // The link is still carrying earlier frames.
-            partition.recordLatency(index * TIMEOUT_NANOS);
-            partition.recordLatency(index * TIMEOUT_NANOS);
-            permit.release();
+            recordAnswer(partition, index * TIMEOUT_NANOS);
+            recordAnswer(partition, index * TIMEOUT_NANOS);
         }
-        assertThat(controller.getLimit()).isEqualTo(1);
+        assertThat(admittedCount).isBetween(1, 20);
 
-        offerLoad(50, 4000);
+        offerLoad(50, 8000);
         assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_REQUEST_COUNT);
     }
 
@@ -113,7 +122,7 @@ class AdmissionControllerTest {
             if (queue.size() == 20) {
                 RequestPermit permit = queue.remove();
                 permit.acceptBody();
-                permit.start(QUERY, 40, Catalog.EMPTY);
+                permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
                 permit.release();
             }
             assertThat(controller.isOverloaded()).isFalse();
@@ -130,8 +139,8 @@ class AdmissionControllerTest {
                     .filter(Objects::nonNull)
                     .forEach(permit -> {
                         permit.acceptBody();
-                        permit.start(QUERY, 40, Catalog.EMPTY);
-                        permit.finishScoring(true);
+                        permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
+                        permit.finishScoring();
                         queue.add(permit);
                     });
             nowNanos += MILLISECONDS.toNanos(1);
@@ -145,21 +154,26 @@ class AdmissionControllerTest {
         assertThat(timelyCount).isGreaterThan(2 * CAPACITY_PER_SECOND * 9 / 10);
     }
 
-    /** Every body is read after its deadline, so no response is complete, and each waits 100 ms to be encoded. */
+    /** Every body is read after its deadline, and the root needs 150 ms to encode the responses of 120 ms. */
     @Test
     void apiThreadThatIsShortOfCpuIsOverload() {
-        for (int step = 0; step < 5 && !controller.isOverloaded(); step++) {
-            List<RequestPermit> permits =
-                    Stream.generate(controller::tryAdmit).limit(10).toList();
-            nowNanos += TIMEOUT_NANOS;
-            for (RequestPermit permit : permits) {
-                permit.acceptBody();
-                permit.start(QUERY, 40, Catalog.EMPTY);
-                permit.finishScoring(false);
-            }
-            nowNanos += MILLISECONDS.toNanos(100);
-            permits.forEach(RequestPermit::release);
-        }
+        assertThatThrownBy(() -> {
+                    for (int step = 0; step < 5; step++) {
+                        List<RequestPermit> permits =
+                                Stream.generate(controller::tryAdmit).limit(10).toList();
+                        nowNanos += TIMEOUT_NANOS;
+                        for (RequestPermit permit : permits) {
+                            permit.acceptBody();
+                            permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
+                            permit.finishScoring();
+                        }
+                        for (RequestPermit permit : permits) {
+                            nowNanos += MILLISECONDS.toNanos(15);
+                            permit.release();
+                        }
+                    }
+                })
+                .hasMessageContaining("overloaded");
 
         assertThat(controller.isOverloaded()).isTrue();
     }
@@ -178,7 +192,7 @@ class AdmissionControllerTest {
         timeOutRequests(3, 100);
         timeOutRequests(3, 100);
         timeOutRequests(3, 150);
-        partition.recordExpiry(MILLISECONDS.toNanos(400));
+        partition.recordExpiry(CANDIDATE_COUNT, MILLISECONDS.toNanos(400), nowNanos);
         timeOutRequests(3, 120);
         timeOutRequests(3, 150);
         assertThat(controller.isOverloaded()).isFalse();
@@ -195,7 +209,7 @@ class AdmissionControllerTest {
     @Test
     void growingDelayIsNotOverloadWhileOneReplicaAnswersQuickly() {
         for (int window = 0; window < 20; window++) {
-            partition.recordLatency(MILLISECONDS.toNanos(2));
+            recordAnswer(partition, MILLISECONDS.toNanos(2));
             timeOutRequests(10, 2 + 75 * window);
             assertThat(controller.isOverloaded()).isFalse();
         }
@@ -204,12 +218,12 @@ class AdmissionControllerTest {
     @Test
     void slowPartitionDoesNotLowerTheLimitOfAnotherBottleneck() {
         QueueMonitor slowPartition = controller.getPartitionQueue("p1");
-        slowPartition.recordLatency(MILLISECONDS.toNanos(2));
+        recordAnswer(slowPartition, MILLISECONDS.toNanos(2));
         offerLoad(2000, 1000);
 
         int timelyCount = 0;
         for (int step = 0; step < 100; step++) {
-            slowPartition.recordLatency(MILLISECONDS.toNanos(80));
+            recordAnswer(slowPartition, MILLISECONDS.toNanos(80));
             timelyCount += offerLoad(2000, 10).timelyCount;
         }
 
@@ -230,22 +244,73 @@ class AdmissionControllerTest {
                 .doesNotContainNull();
     }
 
-    /** New requests overtake those that have waited long, so every window has quick ones. */
+    /** The thread finishes one request per millisecond, the newest first, so that some never wait. */
     @ParameterizedTest
-    @CsvSource({"2, false", "6, true"})
-    void repeatedStarvationOfSomeRequestsIsOverload(int burstCount, boolean expectedOverload) {
-        for (int burst = 0; burst < burstCount && !controller.isOverloaded(); burst++) {
-            List<RequestPermit> permits =
-                    Stream.generate(this::startRequest).limit(16).toList();
-            nowNanos += TIMEOUT_NANOS * 7 / 8;
-            for (int index = 0; index < permits.size(); index++) {
-                boolean starved = index % 4 == 0;
-                permits.get(index).recordWorkerWait(starved ? TIMEOUT_NANOS * 7 / 8 : 0);
-                permits.get(index).finishScoring(!starved);
+    @CsvSource({"2, 100", "5, 40", "10, 30"})
+    void backlogOfTheThreadsIsRefusedAtOnceAndStaysShort(int loadFactor, int maxDetectionMillis) {
+        Deque<RequestPermit> waiting = new ArrayDeque<>();
+        for (int millis = 1; millis <= 500; millis++) {
+            for (int count = 0; count < loadFactor; count++) {
+                RequestPermit permit = controller.tryAdmit();
+                if (permit != null) {
+                    permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
+                    waiting.push(permit);
+                }
+            }
+            nowNanos += MILLISECONDS.toNanos(1);
+            waiting.pop().release();
+            assertThat(controller.isOverloaded() || millis < maxDetectionMillis).isTrue();
+        }
+
+        assertThat(waiting).hasSizeBetween(10, 30);
+    }
+
+    /** A request takes 2 ms, and one arrives every 5 ms. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60, 100})
+    void repeatedPausesOfTheThreadsCauseNoRefusal(int pauseMillis) {
+        for (int millis = 0; millis < 5000; millis++) {
+            if (millis % 5 == 0) {
+                RequestPermit permit = startRequest();
+                permit.setWaiting(true);
+                queue.add(permit);
+            }
+            nowNanos += MILLISECONDS.toNanos(1);
+            if (millis % 500 >= pauseMillis && millis % 2 == 0 && !queue.isEmpty()) {
+                queue.remove().release();
+            }
+        }
+
+        assertThat(controller.isOverloaded()).isFalse();
+    }
+
+    /** The delay does not grow, since other roots keep the queue full, and of ten frames one expires and one meets an idle thread. */
+    @ParameterizedTest
+    @CsvSource({"75, 1000, true", "75, 200, false", "30, 5000, false"})
+    void reportedQueueIsOverloadIfItIsLongAndLasts(int queueMillis, int durationMillis, boolean expectedOverload) {
+        for (int index = 0; index < durationMillis / 5; index++) {
+            nowNanos += MILLISECONDS.toNanos(5);
+            var _ = controller.tryAdmit();
+            long queueNanos = index % 10 == 0 ? 0 : MILLISECONDS.toNanos(queueMillis);
+            partition.recordAnswer(CANDIDATE_COUNT, queueNanos, queueNanos, nowNanos);
+            if (index % 10 == 5) {
+                partition.recordExpiry(CANDIDATE_COUNT, queueNanos, nowNanos);
+                partition.recordMiss();
             }
         }
 
         assertThat(controller.isOverloaded()).isEqualTo(expectedOverload);
+    }
+
+    @Test
+    void limitOfAPartitionEndsWhenItStopsAnswering() {
+        offerLoad(2000, 1000);
+        assertThat(controller.isOverloaded()).isTrue();
+
+        nowNanos += MILLISECONDS.toNanos(2200);
+
+        assertThat(Stream.generate(this::startRequest).limit(100)).doesNotContainNull();
+        assertThat(controller.isOverloaded()).isFalse();
     }
 
     @Test
@@ -283,7 +348,8 @@ class AdmissionControllerTest {
         queue.add(startRequest());
 
         assertThat(controller.tryAdmit()).isNull();
-        assertThatThrownBy(() -> uploading.start(QUERY, 40, Catalog.EMPTY)).hasMessageContaining("overloaded");
+        assertThatThrownBy(() -> uploading.start(QUERY, PARTITIONS, Catalog.EMPTY))
+                .hasMessageContaining("overloaded");
     }
 
     /** Fills one window with incomplete responses, during which the partition gives {@code answerCount} late answers. */
@@ -292,18 +358,23 @@ class AdmissionControllerTest {
                 Stream.generate(this::startRequest).limit(4).toList();
         nowNanos += TIMEOUT_NANOS;
         for (int count = 0; count < answerCount; count++) {
-            partition.recordLatency(MILLISECONDS.toNanos(latencyMillis));
+            recordAnswer(partition, MILLISECONDS.toNanos(latencyMillis));
         }
         permits.forEach(RequestPermit::release);
     }
 
+    private void recordAnswer(QueueMonitor monitor, long delayNanos) {
+        monitor.recordAnswer(CANDIDATE_COUNT, delayNanos, /* queueNanos= */ 0, nowNanos);
+    }
+
     private RequestPermit startRequest() {
         RequestPermit permit = requireNonNull(controller.tryAdmit());
-        permit.start(QUERY, 40, Catalog.EMPTY);
+        permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
+        permit.setWaiting(false);
         return permit;
     }
 
-    /** Drives a server that completes one request per millisecond, and drops expired ones at no cost. */
+    /** Drives a partition that completes one request per millisecond, and drops expired ones at no cost. */
     private Outcome offerLoad(int requestsPerSecond, int durationMillis) {
         int offeredCount = 0;
         int timelyCount = 0;
@@ -314,7 +385,8 @@ class AdmissionControllerTest {
                 if (permit == null) {
                     refusedCount++;
                 } else {
-                    permit.start(QUERY, 40, Catalog.EMPTY);
+                    permit.start(QUERY, PARTITIONS, Catalog.EMPTY);
+                    permit.setWaiting(false);
                     queue.add(permit);
                 }
             }
@@ -323,13 +395,14 @@ class AdmissionControllerTest {
                 RequestPermit permit = queue.remove();
                 long latencyNanos = nowNanos - permit.getAdmissionNanos();
                 if (latencyNanos < TIMEOUT_NANOS) {
-                    partition.recordLatency(latencyNanos);
-                    permit.finishScoring(true);
+                    partition.recordAnswer(CANDIDATE_COUNT, latencyNanos, latencyNanos, nowNanos);
+                    permit.finishScoring();
                     // The last quarter of the timeout is needed for the slower partitions.
                     timelyCount += latencyNanos < TIMEOUT_NANOS * 3 / 4 ? 1 : 0;
                     break;
                 }
-                partition.recordExpiry(latencyNanos);
+                partition.recordExpiry(CANDIDATE_COUNT, latencyNanos, nowNanos);
+                partition.recordMiss();
                 permit.release();
             }
         }

@@ -156,11 +156,10 @@ class RowMemoryTest {
     @CanIgnoreReturnValue
     private static RequestPermit startRequest(AdmissionController controller, String partition) {
         RequestPermit permit = requireNonNull(controller.tryAdmit());
-        permit.expectOutputs(List.of(partition));
         permit.start(
                 new ScoreQuery(
                         1, new long[20_000], InlineFeatures.NONE, ScoreQuery.DEFAULT_TIMEOUT, List.of(), List.of()),
-                1,
+                List.of(partition),
                 Catalog.EMPTY);
         return permit;
     }

@@ -30,7 +30,6 @@ class FanOutBatcherTest {
     private long scoringMicros = 500;
     private int remainingMillis = 100;
     private int gatherMillis;
-    private int concurrencyLimit = 1024;
 
     @ParameterizedTest
     @CsvSource({
@@ -112,15 +111,6 @@ class FanOutBatcherTest {
     }
 
     @Test
-    void batchTakesAQuarterOfTheConcurrencyLimit() {
-        concurrencyLimit = 8;
-        addRequests(8);
-        runSteadyTraffic(1);
-
-        assertThat(seeds).hasSize(200);
-    }
-
-    @Test
     void slowLeavesShortenTheWait() {
         gatherMillis = 60;
         addRequests(20);
@@ -173,7 +163,7 @@ class FanOutBatcherTest {
         return new FanOutBatcher(
                 new WorkerRuntime(scheduler, (_, _) -> {}),
                 new SplittableRandom(1),
-                new BatchPolicy(MILLISECONDS.toNanos(maxWaitMillis), () -> concurrencyLimit, 0),
+                new BatchPolicy(MILLISECONDS.toNanos(maxWaitMillis), 0),
                 load,
                 new RootMetrics(new SimpleMeterRegistry()));
     }

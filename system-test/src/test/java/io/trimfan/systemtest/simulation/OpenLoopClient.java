@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
-/** Sends requests to the first root at a given rate, whatever becomes of them. Rates are in simulated time. */
+/** Sends requests to the first roots at a given rate, whatever becomes of them. Rates are in simulated time. */
 final class OpenLoopClient {
     static final int PARTITION_COUNT = 10;
     private static final int RESPONSE_BYTES = 200;
@@ -22,7 +22,13 @@ final class OpenLoopClient {
         int sentCount;
         int refusedCount;
         int completeCount;
+
+        /** The requests that were neither answered nor refused by their deadline. */
+        int lateCount;
     }
+
+    /** The first roots, which take the requests in turn. */
+    int rootCount = 1;
 
     Duration timeout = ScoreQuery.DEFAULT_TIMEOUT;
     IntSupplier candidateCounts = () -> 16;
@@ -84,7 +90,7 @@ final class OpenLoopClient {
 
     private void sendRequest(Outcome outcome) {
         outcome.sentCount++;
-        ScoringEngine engine = cluster.roots.getFirst().engine();
+        ScoringEngine engine = cluster.roots.get(outcome.sentCount % rootCount).engine();
         Permit permit = engine.tryAdmit();
         if (permit == null) {
             outcome.refusedCount++;
@@ -95,8 +101,9 @@ final class OpenLoopClient {
             engine.invalidateRows(Scope.USER, new long[] {request.getQuery().userId()});
         }
         CompletableFuture<ScoreResult> received = new CompletableFuture<>();
-        var _ = engine.score(request.getQuery(), permit).thenAccept(result -> {
-            if (uplink == null) {
+        CompletableFuture<ScoreResult> response = engine.score(request.getQuery(), permit);
+        var _ = response.thenAccept(result -> {
+            if (uplink == null || rootCount > 1) {
                 received.complete(result);
             } else {
                 uplink.sendBytes(this, RESPONSE_BYTES, () -> received.complete(result));
@@ -106,6 +113,8 @@ final class OpenLoopClient {
             if (received.isDone()) {
                 request.checkResult(received.join());
                 outcome.completeCount += CheckedRequest.isComplete(received.join()) ? 1 : 0;
+            } else if (!response.isCompletedExceptionally()) {
+                outcome.lateCount++;
             }
         });
     }
