@@ -3,9 +3,12 @@ package io.trimfan.root.engine;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Decides from a worker's recent traffic how long a fan-out waits for others, and how many form a batch. Only the worker's thread
- * accesses it. See journal/request-batches.md.
+ * accesses it. Delays that come from a lack of CPU time must not shrink the batches, which save CPU time. See journal/request-batches.md.
  */
 final class BatchPolicy {
     /** Larger writes take several packets each, so combining them saves none. */
@@ -17,7 +20,7 @@ final class BatchPolicy {
     private static final double WINDOW_NANOS_PER_FRAME_RATE = (double) MICROSECONDS.toNanos(4);
 
     /** The share of its spare time that a request may wait. */
-    private static final int SPARE_TIME_DIVISOR = 8;
+    private static final int SPARE_TIME_DIVISOR = 5;
 
     private static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
 
@@ -30,39 +33,58 @@ final class BatchPolicy {
     private double meanGapNanos = (double) MAX_GAP_NANOS;
     private double meanFrameCount;
     private double meanFrameBytes;
+    private double meanFetchNanos;
     private double serialNanos;
-    private double meanGatherNanos;
     private double peakRequestCount;
+    private final LowEstimate sendTime = new LowEstimate();
+    private final LowEstimate gatherTime = new LowEstimate();
+
+    /** By partition, because nearly every fan-out to many partitions has one preempted leaf. */
+    private final Map<String, LowEstimate> scoringTimes = new HashMap<>();
 
     BatchPolicy(long maxWindowNanos, long nowNanos) {
         this.maxWindowNanos = maxWindowNanos;
         lastArrivalNanos = nowNanos;
     }
 
-    /** Records a fan-out that is ready, while its worker has {@code requestCount} requests in progress. */
-    void recordArrival(int frameCount, int requestCount, long nowNanos) {
-        meanGapNanos += SLOW_WEIGHT * ((double) Math.min(nowNanos - lastArrivalNanos, MAX_GAP_NANOS) - meanGapNanos);
+    /**
+     * Records a fan-out that is ready, while its worker has {@code requestCount} requests in progress. The {@code declinedCount} requests
+     * that the worker has passed on since the last call count as arrivals, because it would take them if it batched.
+     */
+    void recordArrival(int frameCount, int requestCount, int declinedCount, long nowNanos) {
+        long gapNanos = Math.min(nowNanos - lastArrivalNanos, MAX_GAP_NANOS) / (1 + declinedCount);
+        meanGapNanos += SLOW_WEIGHT * ((double) gapNanos - meanGapNanos);
         lastArrivalNanos = nowNanos;
         meanFrameCount += SLOW_WEIGHT * (frameCount - meanFrameCount);
         peakRequestCount = Math.max(requestCount, peakRequestCount - SLOW_WEIGHT);
     }
 
+    /** Records how long a fetch took, and returns by how much that exceeds twice the mean. */
+    long recordFetch(long fetchNanos) {
+        long excessNanos = Math.max(0, fetchNanos - (long) (2 * meanFetchNanos));
+        meanFetchNanos += SLOW_WEIGHT * ((double) fetchNanos - meanFetchNanos);
+        return excessNanos;
+    }
+
+    /** Records how long a leaf of {@code partition} took to score a frame, and returns that partition's usual time. */
+    long recordScoring(String partition, long scoringNanos) {
+        return scoringTimes.computeIfAbsent(partition, _ -> new LowEstimate()).recordSample(scoringNanos);
+    }
+
     /**
-     * Records a finished fan-out. {@code longestStepNanos} is the longer of the root's sending and the slowest leaf's scoring, by which
-     * it delays the next member of its batch. {@code gatherNanos} is how long it waited for the leaves.
+     * Records a finished fan-out. It delays the next member of its batch by {@code sendNanos} or by {@code scoringNanos}, the highest
+     * result of {@link #recordScoring} for its partitions. {@code gatherNanos} is how long it waited for the leaves.
      */
-    void recordCost(long frameBytes, long longestStepNanos, long gatherNanos) {
-        meanGatherNanos += SLOW_WEIGHT * ((double) gatherNanos - meanGatherNanos);
+    void recordCost(long frameBytes, long sendNanos, long scoringNanos, long gatherNanos) {
+        gatherTime.recordSample(gatherNanos);
         meanFrameBytes += FAST_WEIGHT * ((double) frameBytes - meanFrameBytes);
-        // A preempted thread gives a high sample, and must not shrink the batches just when CPU time is scarce.
-        double errorNanos = Math.min((double) longestStepNanos, 2 * serialNanos + 1e6) - serialNanos;
-        serialNanos += (errorNanos > 0 ? SLOW_WEIGHT : FAST_WEIGHT) * errorNanos;
+        serialNanos += FAST_WEIGHT * ((double) Math.max(sendTime.recordSample(sendNanos), scoringNanos) - serialNanos);
     }
 
     /** Returns how long a fan-out may wait for others, if its response is due in {@code remainingNanos}. */
     long computeWindowNanos(long remainingNanos) {
         double frameRate = meanFrameCount * (double) SECONDS.toNanos(1) / Math.max(1, meanGapNanos);
-        double spareNanos = (double) remainingNanos - meanGatherNanos;
+        double spareNanos = (double) (remainingNanos - gatherTime.getNanos());
         double windowNanos = Math.min(WINDOW_NANOS_PER_FRAME_RATE * frameRate, spareNanos / SPARE_TIME_DIVISOR);
         return Math.min(maxWindowNanos, (long) windowNanos);
     }

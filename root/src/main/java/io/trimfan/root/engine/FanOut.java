@@ -261,12 +261,14 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
         List<PartitionResult> results = new ArrayList<>(calls.size());
         ImmutableLongArray.Builder answerNanos = ImmutableLongArray.builder(calls.size());
         List<MissingPartition> missingPartitions = new ArrayList<>();
-        long longestStepNanos = sendNanos;
+        BatchPolicy batchPolicy = worker.batcher().getPolicy();
+        long scoringNanos = 0;
         for (PartitionCall call : calls) {
             call.recordOutcome();
-            longestStepNanos = Math.max(longestStepNanos, call.getScoringNanos());
             PartitionResult result = call.getResult();
             if (result != null) {
+                scoringNanos =
+                        Math.max(scoringNanos, batchPolicy.recordScoring(result.partition(), call.getScoringNanos()));
                 results.add(result);
                 answerNanos.add(call.getAnswerNanos());
             } else {
@@ -275,7 +277,7 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
         }
         long endNanos = getNanoTime();
         if (callContext.frames().getSentBytes() > 0) {
-            worker.batcher().recordCost(getMeanFrameBytes(), longestStepNanos, endNanos - lastSendNanos);
+            batchPolicy.recordCost(getMeanFrameBytes(), sendNanos, scoringNanos, endNanos - lastSendNanos);
             context.metrics().recordStage(Stage.GATHER, endNanos - lastSendNanos);
         }
         Timeline timeline = new Timeline(input.fetchNanos(), readyNanos, lastSendNanos, endNanos, answerNanos.build());

@@ -44,15 +44,17 @@ final class FanOutBatcher {
         this.load = load;
     }
 
-    /** Starts {@code member}, which has {@code frameCount} frames, now or within a fraction of its remaining time. */
-    void addMember(Member member, int frameCount, long responseDueNanos) {
+    /** Starts {@code member}, whose fetch began at {@code fetchStartNanos}, now or within a fraction of its remaining time. */
+    void addMember(Member member, int frameCount, long fetchStartNanos, long responseDueNanos) {
         long nowNanos = scheduler.getNanoTime();
-        policy.recordArrival(frameCount, load.getRequestCount(), nowNanos);
-        long waitNanos = policy.computeWindowNanos(responseDueNanos - nowNanos);
-        int maxSize = policy.computeMaxSize(waitNanos);
+        policy.recordArrival(frameCount, load.getRequestCount(), load.takeDeclinedCount(), nowNanos);
+        long windowNanos = policy.computeWindowNanos(responseDueNanos - nowNanos);
+        int maxSize = policy.computeMaxSize(windowNanos);
+        // A slow fetch has used up that much of the wait, so the slowest requests lose no time to batches.
+        long waitNanos = windowNanos - policy.recordFetch(nowNanos - fetchStartNanos);
         load.setBatchSize(maxSize);
         members.add(member);
-        if (members.size() >= maxSize) {
+        if (members.size() >= maxSize || waitNanos <= 0) {
             startBatch();
         } else if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
             cancelTimer();
@@ -66,9 +68,8 @@ final class FanOutBatcher {
         startMembers(List.of(member));
     }
 
-    /** See {@link BatchPolicy#recordCost}. */
-    void recordCost(long frameBytes, long longestStepNanos, long gatherNanos) {
-        policy.recordCost(frameBytes, longestStepNanos, gatherNanos);
+    BatchPolicy getPolicy() {
+        return policy;
     }
 
     private void startBatch() {

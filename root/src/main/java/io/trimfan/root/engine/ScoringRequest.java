@@ -254,7 +254,7 @@ final class ScoringRequest implements FanOut.Listener {
                 routedPartitions);
         FanOut fanOut = new FanOut(context, getWorker(), input, targets, snapshot, this);
         if (restartCount == 0) {
-            getWorker().batcher().addMember(fanOut, targets.size(), responseDueNanos);
+            getWorker().batcher().addMember(fanOut, targets.size(), fetchNanos, responseDueNanos);
         } else {
             getWorker().batcher().startAlone(fanOut);
         }

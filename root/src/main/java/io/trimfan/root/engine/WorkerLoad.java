@@ -22,8 +22,8 @@ final class WorkerLoad {
     /** Spreads a burst also while the estimate is that of small requests, or of none. */
     private static final long MIN_WORK_NANOS = MILLISECONDS.toNanos(1);
 
-    /** A batch waits while the one before it is scored, so each further member adds this many requests in progress. */
-    private static final int REQUESTS_PER_MEMBER = 2;
+    /** A batch waits while those before it are scored, so each further member adds this many requests in progress. */
+    private static final int REQUESTS_PER_MEMBER = 3;
 
     private static final int SAMPLE_DIVISOR = 8;
 
@@ -45,6 +45,9 @@ final class WorkerLoad {
     @GuardedBy("this")
     private int batchSize = 1;
 
+    @GuardedBy("this")
+    private int declinedCount;
+
     WorkerLoad(long nowNanos) {
         busyUntilNanos = nowNanos;
     }
@@ -62,8 +65,17 @@ final class WorkerLoad {
                         && busyUntilNanos - nowNanos <= (batchSize - 1) * estimateWorkNanos());
         if (available) {
             addRequest(nowNanos);
+        } else {
+            declinedCount++;
         }
         return available;
+    }
+
+    /** Returns how often {@link #tryAddRequest} has failed since the last call. */
+    synchronized int takeDeclinedCount() {
+        int count = declinedCount;
+        declinedCount = 0;
+        return count;
     }
 
     synchronized void addRequest(long nowNanos) {

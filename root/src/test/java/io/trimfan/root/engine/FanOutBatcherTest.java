@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FanOutBatcherTest {
     private final ManualScheduler scheduler = new ManualScheduler();
     private final WorkerLoad load = new WorkerLoad(0);
+    private final SplittableRandom random = new SplittableRandom(1);
     private final List<String> events = new ArrayList<>();
     private final List<Long> waitMillis = new ArrayList<>();
     private final Set<Long> seeds = new HashSet<>();
@@ -30,11 +31,14 @@ class FanOutBatcherTest {
     private long scoringMicros = 500;
     private int remainingMillis = 100;
     private int gatherMillis;
+    private int fetchMillis;
+    private int declinedCount;
+    private double preemptedFraction;
 
     @ParameterizedTest
     @CsvSource({
         // The main job's rate, a higher one, and lower ones.
-        "4, 40, 12, 4",
+        "4, 40, 15, 4",
         "1, 40, 6, 7",
         "20, 40, 0, 1",
         "10, 4, 0, 1",
@@ -73,7 +77,7 @@ class FanOutBatcherTest {
         waitMillis.clear();
 
         addMember("long");
-        remainingMillis = 48;
+        remainingMillis = 30;
         addMember("short");
         scheduler.advanceToMillis(nowMillis + 50);
 
@@ -112,11 +116,44 @@ class FanOutBatcherTest {
 
     @Test
     void slowLeavesShortenTheWait() {
-        gatherMillis = 60;
+        gatherMillis = 75;
         addRequests(20);
         runSteadyTraffic(3);
 
         assertThat(waitMillis).contains(5L).allMatch(millis -> millis <= 5);
+    }
+
+    @Test
+    void preemptedLeavesDoNotShrinkTheBatches() {
+        preemptedFraction = 0.1;
+        addRequests(20);
+        runSteadyTraffic(4);
+
+        assertThat(seeds).hasSizeBetween(100, 101);
+    }
+
+    @Test
+    void requestsThatWentToOtherWorkersCountAsArrivals() {
+        declinedCount = 3;
+        addRequests(30);
+        runSteadyTraffic(20);
+
+        assertThat(waitMillis).containsOnly(15L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 15", "10, 5", "20, 0"})
+    void slowFetchCountsAsWaiting(int millis, long expectedWaitMillis) {
+        addRequests(20);
+        runSteadyTraffic(4);
+        scheduler.advanceToMillis(nowMillis += 15);
+        waitMillis.clear();
+
+        fetchMillis = millis;
+        addMember("a");
+        scheduler.advanceToMillis(nowMillis + 50);
+
+        assertThat(waitMillis).containsExactly(expectedWaitMillis);
     }
 
     private void addRequests(int requestCount) {
@@ -131,9 +168,19 @@ class FanOutBatcherTest {
                 seeds.clear();
             }
             scheduler.advanceToMillis(nowMillis += gapMillis);
+            IntStream.range(0, declinedCount).forEach(_ -> load.tryAddRequest(scheduler.getNanoTime()));
             addMember("steady");
-            batcher.recordCost(frameBytes, scoringMicros * 1000, MILLISECONDS.toNanos(gatherMillis));
+            recordCost();
         }
+    }
+
+    private void recordCost() {
+        long scoringNanos = 0;
+        for (int partition = 0; partition < frameCount; partition++) {
+            long micros = scoringMicros + (random.nextDouble() < preemptedFraction ? 10_000 : 0);
+            scoringNanos = Math.max(scoringNanos, batcher.getPolicy().recordScoring("p" + partition, micros * 1000));
+        }
+        batcher.getPolicy().recordCost(frameBytes, 0, scoringNanos, MILLISECONDS.toNanos(gatherMillis));
     }
 
     private void addMember(String name) {
@@ -156,7 +203,11 @@ class FanOutBatcherTest {
                 waitMillis.add(NANOSECONDS.toMillis(sentNanos - readyNanos));
             }
         };
-        batcher.addMember(member, frameCount, readyNanos + MILLISECONDS.toNanos(remainingMillis));
+        batcher.addMember(
+                member,
+                frameCount,
+                readyNanos - MILLISECONDS.toNanos(fetchMillis),
+                readyNanos + MILLISECONDS.toNanos(remainingMillis));
     }
 
     private FanOutBatcher createBatcher(int maxWaitMillis) {
