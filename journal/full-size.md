@@ -7,3 +7,53 @@ One machine cannot run 150 roots at 30,000 requests/s, and [the quarter](quarter
 1. Do the registry, the publishers and the benchmark work with 350 serving nodes, and does the cluster become ready within 4 minutes?
 2. Which rate passes, and which role saturates first?
 3. Do the choice of replicas and roots, and the pool of leaves, remove the last late requests? That takes one cluster before those changes and one after them.
+
+## First cluster
+
+Commit 751835ba on 1,981 cores: 150 roots of 3 cores, 200 leaves of 6 (5 per partition), 18 store nodes of 4, 7 publishers of 8, and 64 drivers. One run each, in this order.
+No score was wrong among 89 billion, no row was older than 1.73 s, and all 14 canaries scored and converged. **Neither run passed.**
+
+| run | complete | p50 / p99, ms | machine CPU per request, ms |
+| --- | ---: | ---: | ---: |
+| From cold, no rollouts: 12 s at 15,000/s | 97.0% | | |
+| ... 14 s at 22,500/s | 90.9% | | |
+| ... 20 s at 30,000/s | 49.1% | 111 / | 31.6 over all three |
+| The roofline at 15,000/s | 97.3% in 100 ms | 22 / 200 | 24.8 on roots and leaves |
+| The roofline at 30,000/s | 75.6% in 100 ms | 37 / over 1,000 | 18.8 on roots and leaves |
+| 72 s at 15,000/s, 14 rollouts | 96.8% | 39 / 148 | 37.7 |
+
+The hosts took more than [on the quarter](quarter-with-batches.md), and more the higher our own load was. These are the shares of a machine's time in the last run:
+
+| percentile of the machines | 10 | 25 | 50 | 75 | 90 | 100 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Leaves | 3% | 7% | 15% | 25% | 35% | 57% |
+| Roots | 2% | 4% | 9% | 18% | 34% | 59% |
+
+| phase, s | half | 90% | the last | why the last were last |
+| --- | ---: | ---: | ---: | --- |
+| Loading 10 million posts | | | 139 | One machine generates them. |
+| Publishers ready | 192 | 226 | 226 | Six standbys share the active one's link. |
+| Roots ready | 24 | 33 | 43 | Not traced |
+| Leaves ready | 50 | 86 | 110 | The largest tables. Relays changed their sources about 600 times. |
+| Rollouts converged | 10 | 14 | 22 | Not traced |
+
+| machines, at 15,000/s | computing | sending | disk | taken by the host | idle |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Leaves | 14% | 17% | 0% | 17% | 53% |
+| Roots | 14% | 25% | 0% | 14% | 47% |
+| Store | 9% | 17% | 0% | 14% | 60% |
+
+| stage, ms | to the root | queue | fetch | batch and send | leaves | to the client |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Median | 1.2 | 0.3 | 4.5 | 3.1 | 17.7 | 5.0 |
+| Mean of the slowest 1% | 32 | 7 | 33 | 5 | 48 | 44 |
+
+| finding | evidence |
+| --- | --- |
+| Machines wait for each other's pauses. | Half of the time was idle, and 3% of the requests were late. Only 1.3% of the frames and 1% of the requests were hedged. |
+| Two heavy partitions set the goodput. | Each had three of its five replicas on hosts that took 35 to 57%. At 30,000/s their other replicas saturated, and goodput fell from 20,500 to 14,700/s. |
+| [Batches vanished.](request-batches.md#when-cpu-time-is-short) | 1.2 to 1.35 requests, against 3.4 on the quarter |
+| Slow roots refused at half load. | 0.35% of all requests |
+| The report blamed the first partition for slow roots. | A response that missed every partition named the first one. It now names any. |
+
+A wrong guess: that the registry or the publishers would fail first with 350 nodes. Both were about 80% idle.

@@ -44,6 +44,24 @@ in their hosts, and in the root's index. One pair on one cluster, at 7,500/s, is
 serving processes took 9.51, 8.40 and 9.30 ms per request, alternating with 17.25, 14.90 and 15.05 for 6331c605. That is a ratio of 0.62, against 0.65 before, where the aim is 0.4. Roots took 2.05 ms (0.33 of the old),
 leaves 5.1, the store 1.2 and the publishers 0.85. The leaves' 365 µs per frame are twice the quarter's, at a fifth of its rate per leaf. Fixed costs per process, such as the rollouts' loads and compilation, probably explain that; it was not profiled.
 
+## When CPU time is short
+
+At [full size](full-size.md) a batch had only 1.35 requests at 15,000/s, and 1.17 on the way to 30,000. Three rules took batches away just when they were needed. That is from the code and the stage times; no rule was traced alone.
+
+| rule | what went wrong | now |
+| --- | --- | --- |
+| Wait an eighth of the time that the leaves do not need | Preempted leaves took 20 to 55 ms, so the window fell below the gap between requests. | A fifth, against a low estimate of that time. A fetch of over twice the mean counts as waiting. |
+| A batch has as much work as half of the wait | The slowest of 40 leaves is nearly always a preempted one. | Each partition has its own low estimate. |
+| A worker that does not batch takes 6 requests | The others went to further workers, and then none had the rate to batch. | Requests that a worker passes on count towards its rate. |
+
+Three alternating pairs on one idle machine, with `slow-machines.json` changed to 20 partitions, 100,000 posts and 800 requests/s. All were 100% complete. That disturbance is far milder than the full size's.
+
+| | before | after |
+| --- | --- | --- |
+| Requests per batch | 3.5, 3.2, 3.1 | 4.1, 4.1, 4.1 |
+| Root and leaves, ms per request | 14.0, 13.8, 13.4 | 12.7, 12.5, 13.3 |
+| p99, ms | 56, 55, 54 | 58, 57, 59 |
+
 ## A leaf's threads
 
 A leaf gave connections to its threads in turn. But one of a root's connections now carries nearly all its frames, and those land at random: with 24 roots and 4 threads, the busiest

@@ -56,10 +56,12 @@ public record RequestTiming(long startNanos, long bodyNanos, Timeline engine, lo
         return endTime.minusNanos(endNanos - nanos);
     }
 
-    /** Returns a partition that did not answer, or else the leaf that answered last. */
+    /** Returns any partition that did not answer, or else the leaf that answered last. */
     private String findSlowestLeaf(ScoreResult result) {
         if (!result.missingPartitions().isEmpty()) {
-            return result.missingPartitions().getFirst().partition();
+            // A slow root misses them all, and always naming the first would blame that one.
+            int index = Math.floorMod(result.requestId().hashCode(), result.missingPartitions().size());
+            return result.missingPartitions().get(index).partition();
         }
         ImmutableLongArray answerNanos = engine.answerNanos();
         int slowest = 0;
