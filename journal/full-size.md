@@ -10,14 +10,14 @@ One machine cannot run 150 roots at 30,000 requests/s, and [the quarter](quarter
 
 ## First cluster
 
-Commit 751835ba on 1,981 cores: 150 roots of 3 cores, 200 leaves of 6 (5 per partition), 18 store nodes of 4, 7 publishers of 8, and 64 drivers. One run each, in this order.
+Commit 751835ba on 1,981 cores: 150 roots of 3 cores, 200 leaves of 6 (5 per partition), 18 store nodes of 4, 7 publishers of 8, and 64 drivers. One run each, in this order. The first three rows are one run, with the median second's latencies.
 No score was wrong among 89 billion, no row was older than 1.73 s, and all 14 canaries scored and converged. **Neither run passed.**
 
 | run | complete | p50 / p99, ms | machine CPU per request, ms |
 | --- | ---: | ---: | ---: |
-| From cold, no rollouts: 12 s at 15,000/s | 97.0% | | |
-| ... 14 s at 22,500/s | 90.9% | | |
-| ... 20 s at 30,000/s | 49.1% | 111 / | 31.6 over all three |
+| From cold, no rollouts: 12 s at 15,000/s | 97.0% | 40 / 152 | |
+| ... 14 s at 22,500/s | 90.9% | 53 / 181 | |
+| ... 20 s at 30,000/s | 49.1% | 117 / 241 | 31.6 over all three |
 | The roofline at 15,000/s | 97.3% in 100 ms | 22 / 200 | 24.8 on roots and leaves |
 | The roofline at 30,000/s | 75.6% in 100 ms | 37 / over 1,000 | 18.8 on roots and leaves |
 | 72 s at 15,000/s, 14 rollouts | 96.8% | 39 / 148 | 37.7 |
