@@ -50,11 +50,12 @@ At [full size](full-size.md) a batch had only 1.35 requests at 15,000/s, and 1.1
 
 | rule | what went wrong | now |
 | --- | --- | --- |
-| Wait an eighth of the time that the leaves do not need | Preempted leaves took 20 to 55 ms, so the window fell below the gap between requests. | A fifth, against a low estimate of that time. A fetch of over twice the mean counts as waiting. |
+| Wait an eighth of the time that the leaves do not need | Preempted leaves took 20 to 55 ms, so the window fell below the gap between requests. | An eighth of the remaining time, or a quarter of what a low estimate of the leaves' time spares. A fetch of over twice the mean counts as waiting. |
 | A batch has as much work as half of the wait | The slowest of 40 leaves is nearly always a preempted one. | Each partition has its own low estimate. |
 | A worker that does not batch takes 6 requests | The others went to further workers, and then none had the rate to batch. | Requests that a worker passes on count towards its rate. |
 
-Three alternating pairs on one idle machine, with `slow-machines.json` changed to 20 partitions, 100,000 posts and 800 requests/s. All were 100% complete. That disturbance is far milder than the full size's.
+A first version waited a fifth of the spare time, up to 15 ms. That put the simulated p99 of `SlowMachineTest` 0.3 ms over its limit, so the wait is now up to 13 ms.
+These figures are that first version's: three alternating pairs on one idle machine, with `slow-machines.json` changed to 20 partitions, 100,000 posts and 800 requests/s. All were 100% complete. That disturbance is far milder than the full size's.
 
 | | before | after |
 | --- | --- | --- |

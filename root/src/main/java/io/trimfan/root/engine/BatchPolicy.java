@@ -3,6 +3,7 @@ package io.trimfan.root.engine;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,8 +20,9 @@ final class BatchPolicy {
     /** A batch saves messages, so the window grows with their rate: by this much for each frame per second. */
     private static final double WINDOW_NANOS_PER_FRAME_RATE = (double) MICROSECONDS.toNanos(4);
 
-    /** The share of its spare time that a request may wait. */
-    private static final int SPARE_TIME_DIVISOR = 5;
+    // A request may wait these shares of its remaining time, and of the part that the leaves will not need.
+    private static final int REMAINING_TIME_DIVISOR = 8;
+    private static final int SPARE_TIME_DIVISOR = 4;
 
     private static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
 
@@ -84,9 +86,8 @@ final class BatchPolicy {
     /** Returns how long a fan-out may wait for others, if its response is due in {@code remainingNanos}. */
     long computeWindowNanos(long remainingNanos) {
         double frameRate = meanFrameCount * (double) SECONDS.toNanos(1) / Math.max(1, meanGapNanos);
-        double spareNanos = (double) (remainingNanos - gatherTime.getNanos());
-        double windowNanos = Math.min(WINDOW_NANOS_PER_FRAME_RATE * frameRate, spareNanos / SPARE_TIME_DIVISOR);
-        return Math.min(maxWindowNanos, (long) windowNanos);
+        long affordableNanos = Math.min(remainingNanos / REMAINING_TIME_DIVISOR, (remainingNanos - gatherTime.getNanos()) / SPARE_TIME_DIVISOR);
+        return Longs.min(maxWindowNanos, affordableNanos, (long) (WINDOW_NANOS_PER_FRAME_RATE * frameRate));
     }
 
     /** Returns the size at which a batch starts before the end of its window. It is 1 unless waiting would pay. */

@@ -38,7 +38,7 @@ class FanOutBatcherTest {
     @ParameterizedTest
     @CsvSource({
         // The main job's rate, a higher one, and lower ones.
-        "4, 40, 15, 4",
+        "4, 40, 12, 4",
         "1, 40, 6, 7",
         "20, 40, 0, 1",
         "10, 4, 0, 1",
@@ -77,7 +77,7 @@ class FanOutBatcherTest {
         waitMillis.clear();
 
         addMember("long");
-        remainingMillis = 30;
+        remainingMillis = 48;
         addMember("short");
         scheduler.advanceToMillis(nowMillis + 50);
 
@@ -116,7 +116,7 @@ class FanOutBatcherTest {
 
     @Test
     void slowLeavesShortenTheWait() {
-        gatherMillis = 75;
+        gatherMillis = 80;
         addRequests(20);
         runSteadyTraffic(3);
 
@@ -138,11 +138,11 @@ class FanOutBatcherTest {
         addRequests(30);
         runSteadyTraffic(20);
 
-        assertThat(waitMillis).containsOnly(15L);
+        assertThat(waitMillis).containsOnly(12L);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 15", "10, 5", "20, 0"})
+    @CsvSource({"0, 12", "10, 2", "20, 0"})
     void slowFetchCountsAsWaiting(int millis, long expectedWaitMillis) {
         addRequests(20);
         runSteadyTraffic(4);
