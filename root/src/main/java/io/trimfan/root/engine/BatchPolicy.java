@@ -86,7 +86,8 @@ final class BatchPolicy {
     /** Returns how long a fan-out may wait for others, if its response is due in {@code remainingNanos}. */
     long computeWindowNanos(long remainingNanos) {
         double frameRate = meanFrameCount * (double) SECONDS.toNanos(1) / Math.max(1, meanGapNanos);
-        long affordableNanos = Math.min(remainingNanos / REMAINING_TIME_DIVISOR, (remainingNanos - gatherTime.getNanos()) / SPARE_TIME_DIVISOR);
+        long affordableNanos = Math.min(
+                remainingNanos / REMAINING_TIME_DIVISOR, (remainingNanos - gatherTime.getNanos()) / SPARE_TIME_DIVISOR);
         return Longs.min(maxWindowNanos, affordableNanos, (long) (WINDOW_NANOS_PER_FRAME_RATE * frameRate));
     }
 

@@ -60,7 +60,8 @@ public record RequestTiming(long startNanos, long bodyNanos, Timeline engine, lo
     private String findSlowestLeaf(ScoreResult result) {
         if (!result.missingPartitions().isEmpty()) {
             // A slow root misses them all, and always naming the first would blame that one.
-            int index = Math.floorMod(result.requestId().hashCode(), result.missingPartitions().size());
+            int index = Math.floorMod(
+                    result.requestId().hashCode(), result.missingPartitions().size());
             return result.missingPartitions().get(index).partition();
         }
         ImmutableLongArray answerNanos = engine.answerNanos();
