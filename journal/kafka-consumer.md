@@ -21,6 +21,13 @@ An independent check found that an expired value returned in a group that had be
 the held updates up to a renewal that had expired by its event time, and gives each dropped feature's cold-start value that update's time plus 1 ms. A write time for the whole group was rejected,
 because a late deletion would then have spared the group.
 
+Two more ways remained. A late event whose own TTL had ended before the group was created set its values. And with TTLs that differ, an update without `create_missing` replaced the expired renewal,
+after which the redelivery of an old event created the group with all of its expired values; a property test with mixed TTLs found that at its 129th stream. `GroupLifetimes` now keeps two times per group:
+the event time of the last renewal that expired, and the earliest time since which a created group is known to have been live. Rejecting every event before the expiry time was simpler, but would drop a
+renewal that is only late. What remains needs the whole history: a shorter TTL that arrives after a newer event would have to remove older values.
+
+The dependence on order after a deletion also remains. The write that revives the entity would have to create the group, so it needs cold-start values that neither it nor the entity has.
+
 ## A TTL from the event time
 
 The expiry is one more value for which the newest event wins. The maximum of all expiries was the first idea. But a write replaces the expiry, so a late write would need every renewal that no other dominates.

@@ -94,6 +94,15 @@ class RenewalTest {
     /** The events arrive without delay, at intervals that often exceed their common TTL. */
     @Property(seed = "1", tries = 3000)
     void redeliveryChangesNoValueWhileGroupsExpire(@ForAll long seed) {
+        checkRedeliveries(seed, false);
+    }
+
+    @Property(seed = "1", tries = 10_000)
+    void redeliveryChangesNoValueWhileTtlsDiffer(@ForAll long seed) {
+        checkRedeliveries(seed, true);
+    }
+
+    private void checkRedeliveries(long seed, boolean variesTtl) {
         Random random = new Random(seed);
         entity = StoredEntity.ABSENT;
         commitMillis = START_MILLIS;
@@ -101,6 +110,7 @@ class RenewalTest {
         List<EntityEvent> events = new ArrayList<>();
         for (int value = 0; value < 8; value++) {
             commitMillis += random.nextInt(1, 2500);
+            ttlSeconds = variesTtl ? random.nextInt(8) : ttlSeconds;
             int kind = random.nextInt(16);
             EntityUpdate update = createUpdate(commitMillis, random.nextInt(2), value, ttlSeconds, kind >= 7);
             events.add(
@@ -164,6 +174,39 @@ class RenewalTest {
 
         applyEvent(createUpdate(START_MILLIS + 999, LIKES, 9, 1, true));
         assertCounters(9, 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lateEventThatHadExpiredBeforeTheGroupWasCreatedSetsNothing(boolean isWrite) {
+        commitMillis = START_MILLIS + 5000;
+        applyEvent(createUpdate(commitMillis, SHARES, 8, 1, true));
+
+        EntityEvent late = isWrite ? createWrite(A, START_MILLIS, 7, 1) : createUpdate(START_MILLIS, LIKES, 7, 1, true);
+
+        assertThat(applyEvent(late)).isEqualTo(ChangeOutcome.STALE_EVENT);
+        assertCounters(COLD_START_VALUE, 8);
+    }
+
+    @Test
+    void lateEventsThatLaterOnesHaveRenewedSetTheirValues() {
+        commitMillis = START_MILLIS + 2000;
+        applyEvent(createUpdate(START_MILLIS + 1800, SHARES, 8, 1, true));
+
+        applyEvent(createUpdate(START_MILLIS + 900, SHARES, 6, 1, true));
+        applyEvent(createUpdate(START_MILLIS, LIKES, 7, 1, true));
+
+        assertCounters(7, 8);
+    }
+
+    @Test
+    void lateEventThatANewerTtlHasExpiredSetsNothing() {
+        applyEvent(createUpdate(START_MILLIS + 1, SHARES, 6, 1, true));
+        commitMillis = START_MILLIS + 5000;
+        applyEvent(createUpdate(commitMillis, SHARES, 8, 60, true));
+
+        assertThat(applyEvent(createUpdate(START_MILLIS, LIKES, 7, 60, true))).isEqualTo(ChangeOutcome.STALE_EVENT);
+        assertCounters(COLD_START_VALUE, 8);
     }
 
     @Test

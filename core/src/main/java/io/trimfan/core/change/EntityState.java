@@ -16,6 +16,7 @@ import io.trimfan.core.value.FeatureValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,11 @@ final class EntityState {
     private final boolean isVersion1;
     private final boolean keepsRealWriteTimes;
     private final boolean splitsUpdates;
+    private final boolean tracksLifetimes;
+
+    /** The groups for which this change's own TTL had ended before they were created. */
+    private final Set<String> outlivedGroupNames = new HashSet<>();
+
     private long revision;
 
     /** Leaves out the groups that have expired. Throws {@code DATA_LOSS} if {@code metadata} has a malformed update. */
@@ -47,6 +53,7 @@ final class EntityState {
         heldUpdates = isVersion1 ? new HeldUpdates() : HeldUpdates.extractFrom(metadata);
         keepsRealWriteTimes = ruleVersion >= 3;
         splitsUpdates = ruleVersion >= 4;
+        tracksLifetimes = ruleVersion >= 5;
         expiredWrites = keepsRealWriteTimes ? ExpiredWrites.extractFrom(metadata) : new ExpiredWrites();
         if (row != null) {
             revision = row.getRevision();
@@ -55,11 +62,16 @@ final class EntityState {
         // In this order, the result is the same whether one change removes the groups or several do.
         metadata.timesByGroup.entrySet().stream()
                 .filter(entry -> entry.getValue().expiryMillis <= commitMillis)
+                .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
                 .sorted(Comparator.comparingLong(entry -> entry.getValue().expiryMillis))
-                .forEachOrdered(entry -> expireGroup(entry.getKey(), entry.getValue()));
+                .toList()
+                .forEach(entry -> expireGroup(entry.getKey(), entry.getValue()));
     }
 
     private void expireGroup(String groupName, GroupTimes times) {
+        if (tracksLifetimes) {
+            GroupLifetimes.recordExpiry(metadata, groupName, times.expiryMillis);
+        }
         removeGroup(groupName, times, times.writeMillis);
         times.expiryMillis = StoredEntity.NEVER;
         times.updateMillisByFeature.clear();
@@ -110,6 +122,10 @@ final class EntityState {
         if (isBefore(eventMillis, minEventMillis) && !replacesExpiredWrite) {
             return ChangeOutcome.STALE_EVENT;
         }
+        if (!GroupLifetimes.admitEvent(
+                metadata, groupName, eventMillis, computeExpiryMillis(ttlStartMillis, ttlMillis), commitMillis)) {
+            return ChangeOutcome.STALE_EVENT;
+        }
         PackedGroup previous = groupsByName.put(groupName, group);
         long previousExpiryMillis = times.expiryMillis;
         times.expiryMillis = computeExpiryMillis(ttlStartMillis, ttlMillis);
@@ -119,6 +135,7 @@ final class EntityState {
         times.expiryMillis = ExpiryRenewals.recordWrite(metadata, groupName, eventMillis, times.expiryMillis);
         boolean isTie = (previous != null || keepsRealWriteTimes) && times.writeMillis == eventMillis;
         expiredWrites.removeGroup(groupName);
+        GroupLifetimes.recordWrite(metadata, groupName);
         times.writeMillis = eventMillis;
         if (!isVersion1) {
             WriteFingerprints.recordWrite(metadata, group, eventMillis, ttlMillis, ttlSource, isTie);
@@ -132,9 +149,16 @@ final class EntityState {
         return changesNothing && !isVersion1 ? ChangeOutcome.STALE_EVENT : ChangeOutcome.APPLIED_IN_PART;
     }
 
-    /** Returns the first event time that the group's last write has not replaced. */
+    /** Returns the first event time that the group's last write has not replaced, and that has not expired. */
     private long getMinEventMillis(String groupName) {
-        return metadata.getTimes(groupName).writeMillis + (expiredWrites.hasGroup(groupName) ? 1 : 0);
+        return Math.max(
+                metadata.getTimes(groupName).writeMillis + (expiredWrites.hasGroup(groupName) ? 1 : 0),
+                getMinLiveMillis(groupName));
+    }
+
+    private long getMinLiveMillis(String groupName) {
+        long expiredMillis = GroupLifetimes.findExpiredEventMillis(metadata, groupName);
+        return expiredMillis == NO_TIME ? NO_TIME : expiredMillis + 1;
     }
 
     private static long computeExpiryMillis(long ttlStartMillis, long ttlMillis) {
@@ -213,6 +237,10 @@ final class EntityState {
                 continue;
             }
             long ownExpiryMillis = computeExpiryMillis(ttlStartMillis, ttl.getValue());
+            if (!GroupLifetimes.admitEvent(metadata, groupName, eventMillis, ownExpiryMillis, commitMillis)) {
+                outlivedGroupNames.add(groupName);
+                continue;
+            }
             long expiredMillis = Math.max(
                     ttl.getValue() == 0 ? 0 : Math.max(0, ttlStartMillis - ttl.getValue()),
                     ExpiryRenewals.findExpiredEventMillis(metadata, groupName, ttlStartMillis));
@@ -226,6 +254,7 @@ final class EntityState {
                         && !groupsByName.containsKey(groupName)
                         && Math.min(ownExpiryMillis, expiryMillis) > commitMillis) {
                     createGroup(group, expiredMillis);
+                    GroupLifetimes.recordCreation(metadata, groupName, ttlStartMillis);
                     changed = true;
                 }
             }
@@ -282,6 +311,11 @@ final class EntityState {
         if (isBefore(eventMillis, metadata.deletionMillis)) {
             return ChangeOutcome.DELETED;
         }
+        // Such a change has an event time, so all of these assignments are to one group.
+        if (!assignments.isEmpty()
+                && outlivedGroupNames.contains(getName(assignments.getFirst().layout()))) {
+            return ChangeOutcome.STALE_EVENT;
+        }
         Set<String> missingGroups = assignments.stream()
                 .map(FeatureAssignment::layout)
                 .filter(layout -> !hasGroup(layout))
@@ -304,9 +338,7 @@ final class EntityState {
     /** Applies the assignments that have no newer event, and returns their number. Changes nothing if it throws. */
     private int assignFeatures(List<FeatureAssignment> assignments, long eventMillis) {
         List<FeatureAssignment> newest = assignments.stream()
-                .filter(assignment -> !isBefore(
-                        eventMillis,
-                        metadata.getTimes(getName(assignment.layout())).getEventMillis(assignment.getFeatureName())))
+                .filter(assignment -> !isBefore(eventMillis, getMinAssignmentMillis(assignment)))
                 .toList();
         Map<GroupLayout, Map<String, FeatureValue>> valuesByLayout = new HashMap<>();
         newest.forEach(assignment -> valuesByLayout
@@ -323,6 +355,12 @@ final class EntityState {
             heldUpdates.recordAssignment(assignment, eventMillis);
         }
         return newest.size();
+    }
+
+    private long getMinAssignmentMillis(FeatureAssignment assignment) {
+        String groupName = getName(assignment.layout());
+        return Math.max(
+                metadata.getTimes(groupName).getEventMillis(assignment.getFeatureName()), getMinLiveMillis(groupName));
     }
 
     /** A later update does not save a group, but it is held for a write that lies between the two. */
