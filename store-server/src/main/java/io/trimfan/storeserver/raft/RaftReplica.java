@@ -122,7 +122,7 @@ public final class RaftReplica implements AutoCloseable {
         proposals = new Proposals(division.getInfo(), ratis, sender, stateMachine, membership, monitor);
         forwardedEntries = new ForwardedEntries(self.id(), peers, proposals);
         forwarder = new WriteForwarder(division.getInfo(), forwardedEntries, proposals);
-        snapshots = new SnapshotScheduler(division, stateMachine, ratis, sender, options.snapshotBytes());
+        snapshots = new SnapshotScheduler(division, stateMachine, sender, options.snapshotBytes());
         cleanRestart = new CleanRestart(self.id(), division, guard, peers);
         handover = new LeaderHandover(division, ratis, sender);
         relay = new EntryRelay(division, membership::listVoterSets, peers, monitor);

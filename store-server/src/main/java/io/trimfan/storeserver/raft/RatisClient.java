@@ -21,7 +21,6 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -82,13 +81,6 @@ final class RatisClient {
                         lastCallId.incrementAndGet(),
                         successor,
                         timeout.toMillis()))),
-                timeout);
-    }
-
-    void takeSnapshot(Duration timeout) {
-        awaitReply(
-                startRequest(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
-                        clientId, server.getId(), groupId, lastCallId.incrementAndGet(), timeout.toMillis(), 1))),
                 timeout);
     }
 

@@ -19,11 +19,9 @@ final class SnapshotScheduler {
     private static final Duration MAX_INTERVAL = Duration.ofMinutes(10);
 
     private static final long MIN_ENTRY_COUNT = 8;
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final RaftServer.Division division;
     private final ShardStateMachine stateMachine;
-    private final RatisClient ratis;
     private final RaftSender sender;
     private final long snapshotBytes;
     private final Executor executor = Tasks.createSingleFlight("take a snapshot or purge the log");
@@ -33,14 +31,9 @@ final class SnapshotScheduler {
     private boolean closed;
 
     SnapshotScheduler(
-            RaftServer.Division division,
-            ShardStateMachine stateMachine,
-            RatisClient ratis,
-            RaftSender sender,
-            long snapshotBytes) {
+            RaftServer.Division division, ShardStateMachine stateMachine, RaftSender sender, long snapshotBytes) {
         this.division = division;
         this.stateMachine = stateMachine;
-        this.ratis = ratis;
         this.sender = sender;
         this.snapshotBytes = snapshotBytes;
     }
@@ -81,7 +74,7 @@ final class SnapshotScheduler {
         if (runUnlessClosed(stateMachine::prepareSnapshot)) {
             // A transfer may have started during the checkpoint.
             if (!computeRetention(isLowOnSpace).pinsSnapshot()) {
-                ratis.takeSnapshot(TIMEOUT);
+                var _ = runUnlessClosed(stateMachine::publishSnapshot);
             }
             var _ = runUnlessClosed(stateMachine::deleteObsoleteSnapshots);
             // One round per snapshot, because only the next snapshot frees the files that a round has replaced.

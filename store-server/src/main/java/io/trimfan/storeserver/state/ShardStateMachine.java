@@ -225,7 +225,7 @@ public final class ShardStateMachine extends BaseStateMachine {
         return bytesSinceCheckpoint.get();
     }
 
-    /** Does the slow part of the next {@link #takeSnapshot} on the caller's thread, while entries are applied. */
+    /** Does the slow part of the next {@link #publishSnapshot} on the caller's thread, while entries are applied. */
     public void prepareSnapshot() throws IOException {
         discardCheckpoint();
         bytesSinceCheckpoint.set(0);
@@ -241,9 +241,11 @@ public final class ShardStateMachine extends BaseStateMachine {
         FileUtils.deleteFully(getCheckpointDirectory());
     }
 
-    /** Returns no index, because Ratis would purge the log up to it, whatever the other members still need. */
-    @Override
-    public synchronized long takeSnapshot() throws IOException {
+    /**
+     * Makes the checkpoint the latest snapshot. Ratis's own request for one would wait for all committed entries to be applied, and
+     * is canceled by the timeout of any earlier request. See journal/store-catch-up.md.
+     */
+    public synchronized void publishSnapshot() throws IOException {
         TermIndex entry = checkpointEntry;
         checkpointEntry = null;
         SnapshotInfo previous = latestSnapshot;
@@ -254,17 +256,15 @@ public final class ShardStateMachine extends BaseStateMachine {
             latestSnapshot = SnapshotFiles.findLatest(getSnapshotDirectory());
             previousSnapshotIndex = previousIndex;
         }
-        return RaftLog.INVALID_LOG_INDEX;
     }
 
-    /** Returns the index of the snapshot that {@link #takeSnapshot} last replaced, or -1. */
+    /** Returns the index of the snapshot that {@link #publishSnapshot} last replaced, or -1. */
     public long getPreviousSnapshotIndex() {
         return previousSnapshotIndex;
     }
 
     /**
-     * Also deletes a checkpoint that has not become a snapshot. Takes 100 ms or more, so {@link #takeSnapshot} leaves it to a
-     * thread that applies no entries.
+     * Also deletes a checkpoint that has not become a snapshot. Takes 100 ms or more, so it holds no lock.
      */
     public void deleteObsoleteSnapshots() throws IOException {
         discardCheckpoint();
