@@ -41,7 +41,7 @@ It also applies [each group of an update with an event time by itself](bugs/k22-
 ## Version 5
 
 It adds two kinds of change, for [updates that create or renew a group](kafka-consumer.md). A node's status now names its shard's version, so that a client withholds
-those changes and fails only their calls. The renewal is a reserved record again. A root of 6331c605 that shares a SQLite or Valkey store keeps it, but its own late write sets its own expiry.
+those changes and fails only their calls. It also adds the two kinds of an [online move](online-move.md). The renewal and the lifetimes of groups are reserved records again. A root of 6331c605 that shares a SQLite or Valkey store keeps it, but its own late write sets its own expiry.
 
 ## Tests
 

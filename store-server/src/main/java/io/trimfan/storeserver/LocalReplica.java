@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves clients from whichever replica the supervisor has open. */
 final class LocalReplica implements ShardReplica {
     private static final int MAX_SCAN_COUNT = 4;
-    private static final Duration SCAN_PROOF_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration SCAN_READ_INDEX_TIMEOUT = Duration.ofSeconds(3);
 
     private final DataDirectory directory;
     private final ReplicaSupervisor supervisor;
@@ -66,73 +66,73 @@ final class LocalReplica implements ShardReplica {
     }
 
     @Override
-    public @Nullable Proof findProof() {
+    public @Nullable ReadIndex findReadIndex() {
         RaftReplica replica = supervisor.findReplica();
-        return replica == null ? null : replica.getProofs().findProof();
+        return replica == null ? null : replica.getReadIndexes().findReadIndex();
     }
 
     @Override
     public Rows readRows(Scope[] scopes, long[] ids, long maxBytes) {
         events.rowsRead().increment(ids.length);
-        return readWithProof(
-                RaftReplica::findAcknowledgementProof,
-                (reader, proof) -> reader.readRows(
+        return readWithReadIndex(
+                RaftReplica::findAcknowledgementReadIndex,
+                (reader, readIndex) -> reader.readRows(
                         scopes,
                         ids,
                         maxBytes,
-                        proof,
+                        readIndex,
                         supervisor
                                 .getMonitor()
                                 .getClock()
-                                .findTimeMillis(proof.nanos())
+                                .findTimeMillis(readIndex.nanos())
                                 .orElse(0)));
     }
 
     @Override
     public byte @Nullable [] readLayout(long layoutId) {
-        return readWithProof((reader, _) -> Optional.ofNullable(reader.readLayout(layoutId)))
+        return readWithReadIndex((reader, _) -> Optional.ofNullable(reader.readLayout(layoutId)))
                 .orElse(null);
     }
 
     @Override
     public long[] sampleIds(Scope scope, int maxIdCount) {
-        return readWithProof((reader, _) -> reader.sampleIds(scope, maxIdCount));
+        return readWithReadIndex((reader, _) -> reader.sampleIds(scope, maxIdCount));
     }
 
     @Override
     public long[] listIds(Scope scope, @Nullable Long lastId) {
-        return readWithProof((reader, _) -> reader.listIds(scope, lastId));
+        return readWithReadIndex((reader, _) -> reader.listIds(scope, lastId));
     }
 
     @Override
     public List<EntityChange> readEntities(List<EntityKey> keys, int maxBytes) {
-        return readWithProof((reader, _) -> reader.readEntities(keys, maxBytes));
+        return readWithReadIndex((reader, _) -> reader.readEntities(keys, maxBytes));
     }
 
     @Override
     public MoveMark readMoveMark() {
-        return readWithProof((reader, _) -> reader.getMoveMark());
+        return readWithReadIndex((reader, _) -> reader.getMoveMark());
     }
 
     @Override
     public ChangePage readChanges(long afterIndex, int maxEntityCount) {
-        return readWithProof((reader, proof) -> reader.readChanges(afterIndex, maxEntityCount, proof));
+        return readWithReadIndex((reader, readIndex) -> reader.readChanges(afterIndex, maxEntityCount, readIndex));
     }
 
-    private <T> T readWithProof(BiFunction<ShardReader, Proof, T> query) {
-        return readWithProof(replica -> replica.getProofs().findProof(), query);
+    private <T> T readWithReadIndex(BiFunction<ShardReader, ReadIndex, T> query) {
+        return readWithReadIndex(replica -> replica.getReadIndexes().findReadIndex(), query);
     }
 
-    /** Takes the proof first, so that the rows are at least as new as it says. */
-    private <T> T readWithProof(
-            Function<RaftReplica, @Nullable Proof> proofSource, BiFunction<ShardReader, Proof, T> query) {
+    /** Takes the read index first, so that the rows are at least as new as it says. */
+    private <T> T readWithReadIndex(
+            Function<RaftReplica, @Nullable ReadIndex> readIndexSource, BiFunction<ShardReader, ReadIndex, T> query) {
         RaftReplica replica = getReplica();
-        Proof proof = proofSource.apply(replica);
-        if (proof == null) {
+        ReadIndex readIndex = readIndexSource.apply(replica);
+        if (readIndex == null) {
             throw describeUnavailability();
         }
         try (ShardReader reader = replica.openReader()) {
-            return query.apply(reader, proof);
+            return query.apply(reader, readIndex);
         }
     }
 
@@ -167,7 +167,7 @@ final class LocalReplica implements ShardReplica {
                     }
                     try {
                         RaftReplica replica = getReplica();
-                        if (!replica.getProofs().awaitProof(startNanos, SCAN_PROOF_TIMEOUT)) {
+                        if (!replica.getReadIndexes().awaitReadIndex(startNanos, SCAN_READ_INDEX_TIMEOUT)) {
                             throw describeUnavailability();
                         }
                         try (ShardReader reader = replica.openReader()) {

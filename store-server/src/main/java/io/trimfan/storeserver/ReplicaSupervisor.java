@@ -127,7 +127,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         RaftReplica current = replica;
         if (current != null) {
             current.maintainReplica(isLowOnSpace());
-            if (current.getProofs().findProof() != null) {
+            if (current.getReadIndexes().findReadIndex() != null) {
                 directory.finishCreation();
             }
         }

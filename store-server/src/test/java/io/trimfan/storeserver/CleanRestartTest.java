@@ -73,11 +73,11 @@ final class CleanRestartTest {
                 .until(() -> store.getStatus(nodeId).detail().equals("the vote guard is waiting for nodes [3]"));
     }
 
-    /** A node with a new proof has polled the other voter since that one's restart. */
+    /** A node with a new read index has polled the other voter since that one's restart. */
     private static void awaitCurrentToken(TestStore store, int nodeId) {
         long startNanos = System.nanoTime();
         await().atMost(TestStore.TIMEOUT)
                 .ignoreExceptions()
-                .until(() -> store.getReplica(nodeId).findProof().nanos() - startNanos > 0);
+                .until(() -> store.getReplica(nodeId).findReadIndex().nanos() - startNanos > 0);
     }
 }

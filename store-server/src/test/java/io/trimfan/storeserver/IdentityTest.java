@@ -75,7 +75,7 @@ final class IdentityTest {
             await().atMost(TestStore.TIMEOUT).until(() -> store.fetchMetric(1, "peer_rejections_total") > 5);
 
             assertThat(readRevisions(store.getReplica(2), 1)).containsExactly(1L);
-            assertThat(store.getReplica(3).findProof()).isNull();
+            assertThat(store.getReplica(3).findReadIndex()).isNull();
             assertThat(store.createAdmin()
                             .fetchReport()
                             .shards()

@@ -83,7 +83,7 @@ final class LeaderlessReadTest {
                                                 .readRows(
                                                         new Scope[] {Scope.CANDIDATE, Scope.CANDIDATE},
                                                         new long[] {0, 1}))
-                                        .filter(read -> read.proof().nanos() - stopNanos > 0)
+                                        .filter(read -> read.readIndex().nanos() - stopNanos > 0)
                                         .findAny()
                                         .orElse(null),
                                 Objects::nonNull);

@@ -78,7 +78,7 @@ final class ReplicationTest {
         long quorumLossNanos = System.nanoTime();
         store.awaitStatus(leader, status -> !status.writable());
 
-        assertThat(replica.findProof().nanos() - quorumLossNanos).isNegative();
+        assertThat(replica.findReadIndex().nanos() - quorumLossNanos).isNegative();
         assertThat(replica.sampleIds(Scope.CANDIDATE, 1000)).hasSize(ROW_COUNT);
     }
 

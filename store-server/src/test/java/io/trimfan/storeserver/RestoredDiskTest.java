@@ -69,7 +69,8 @@ class RestoredDiskTest {
         store.restoreDisk(1);
         store.startAll();
 
-        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1)))
+                .isFalse();
         long revision = writeRow(client, 100);
         assertThat(FeatureStoreContract.fetchRow(client, 100).getRevision()).isEqualTo(revision);
     }
@@ -89,7 +90,8 @@ class RestoredDiskTest {
         }
         store.startAll();
 
-        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1)))
+                .isFalse();
     }
 
     @Test
@@ -97,7 +99,7 @@ class RestoredDiskTest {
         store.startAll();
         writeRow(client, 101);
         listener.awaitCoverage(1, startNanos);
-        // The client checks the log until it has a proof that is newer than its handshake.
+        // The client checks the log until it has a read index that is newer than its handshake.
         listener.awaitCoverage(1, startNanos);
 
         // A full disk keeps the failed replica closed while its files are replaced.
@@ -109,7 +111,8 @@ class RestoredDiskTest {
         store.setFreeBytes(1, Long.MAX_VALUE);
         store.awaitWritable(1);
 
-        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1)))
+                .isFalse();
         long revision = writeRow(client, 100);
         assertThat(FeatureStoreContract.fetchRow(client, 100).getRevision()).isEqualTo(revision);
     }

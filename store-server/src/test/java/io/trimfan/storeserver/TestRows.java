@@ -69,7 +69,7 @@ public final class TestRows {
     static Set<Long> readRevisions(ShardReplica replica, int rowCount) {
         long startNanos = System.nanoTime();
         await().atMost(TestStore.TIMEOUT)
-                .until(replica::findProof, proof -> proof != null && proof.nanos() - startNanos >= 0);
+                .until(replica::findReadIndex, readIndex -> readIndex != null && readIndex.nanos() - startNanos >= 0);
         Scope[] scopes = new Scope[rowCount];
         Arrays.fill(scopes, Scope.CANDIDATE);
         return Arrays.stream(

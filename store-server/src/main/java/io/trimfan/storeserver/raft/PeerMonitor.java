@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Polls the other nodes. Their responses feed the vote guard, the proofs and the list of members. Thread-safe. */
+/** Polls the other nodes. Their responses feed the vote guard, the read indexes and the list of members. Thread-safe. */
 public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
     private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);

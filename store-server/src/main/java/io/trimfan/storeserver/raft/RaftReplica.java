@@ -13,7 +13,7 @@ import io.trimfan.store.member.StoreMember;
 import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.state.ShardReader;
-import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ReadIndex;
 import io.trimfan.storeserver.state.ShardStateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,10 +64,10 @@ public final class RaftReplica implements AutoCloseable {
     private final PeerMonitor monitor;
     private final VoteGuard guard;
     private final VoterListCheck voterListCheck = new VoterListCheck();
-    private final ProofTracker proofs;
+    private final ReadIndexTracker readIndexes;
 
     /** These need no leader, but cover only the acknowledged writes. Another replica may have exposed a later commit. */
-    private final ProofTracker acknowledgementProofs = new ProofTracker(() -> {});
+    private final ReadIndexTracker acknowledgementReadIndexes = new ReadIndexTracker(() -> {});
 
     private final ShardPeers peers;
     private final ShardStateMachine stateMachine;
@@ -102,7 +102,7 @@ public final class RaftReplica implements AutoCloseable {
         self = options.self();
         zone = options.zone();
         guard = new VoteGuard(self.id(), options.voteGuard(), isCreationPending);
-        proofs = new ProofTracker(events::reportProgress);
+        readIndexes = new ReadIndexTracker(events::reportProgress);
         peers = new ShardPeers(identity, monitor.getAddresses(), client);
         MemberListFile memberListFile =
                 new MemberListFile(raftDirectory.resolve(identity.storeId().toString()));
@@ -110,7 +110,7 @@ public final class RaftReplica implements AutoCloseable {
         AppliedIndexFile appliedIndexFile =
                 options.initialVoters().size() == 1 ? new AppliedIndexFile(raftDirectory) : null;
         StateMachineListener listener = new StateMachineListener(
-                proofs, acknowledgementProofs, appliedIndexFile, memberListFile, events, client, failure);
+                readIndexes, acknowledgementReadIndexes, appliedIndexFile, memberListFile, events, client, failure);
         stateMachine = new ShardStateMachine(rowsDirectory, options.rows(), listener);
         sender = new RaftSender(peers, guard, new ReplicaVerifier(stateMachine, listener::onFailure));
         division =
@@ -129,8 +129,8 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     private record StateMachineListener(
-            ProofTracker proofs,
-            ProofTracker acknowledgementProofs,
+            ReadIndexTracker readIndexes,
+            ReadIndexTracker acknowledgementReadIndexes,
             @Nullable AppliedIndexFile appliedIndexFile,
             MemberListFile memberListFile,
             ReplicaEvents events,
@@ -146,8 +146,8 @@ public final class RaftReplica implements AutoCloseable {
             } catch (IOException e) {
                 onFailure(e);
             }
-            acknowledgementProofs.recordAppliedIndex(index);
-            proofs.recordAppliedIndex(index);
+            acknowledgementReadIndexes.recordAppliedIndex(index);
+            readIndexes.recordAppliedIndex(index);
         }
 
         @Override
@@ -157,7 +157,7 @@ public final class RaftReplica implements AutoCloseable {
 
         @Override
         public void onSnapshotInstalled() {
-            LOG.info("Installed the leader's snapshot at index {}", proofs.getAppliedIndex());
+            LOG.info("Installed the leader's snapshot at index {}", readIndexes.getAppliedIndex());
             events.snapshotsInstalled().increment();
         }
 
@@ -206,12 +206,12 @@ public final class RaftReplica implements AutoCloseable {
         }
         Long acknowledgedIndex = round.findAcknowledgedIndex();
         if (acknowledgedIndex != null) {
-            acknowledgementProofs.recordCommitIndex(acknowledgedIndex, round.startNanos());
+            acknowledgementReadIndexes.recordCommitIndex(acknowledgedIndex, round.startNanos());
         }
         if (leader == null) {
             return;
         }
-        proofs.recordCommitIndex(leader.commitIndex(), round.startNanos());
+        readIndexes.recordCommitIndex(leader.commitIndex(), round.startNanos());
         if (leader.nodeId() == self.id()) {
             sender.confirmFollowers(
                     Maps.filterValues(statuses, status -> Objects.equals(status.leaderId(), self.id()))::containsKey);
@@ -241,7 +241,7 @@ public final class RaftReplica implements AutoCloseable {
         }
         checkState(division.getInfo().isAlive(), "Ratis has stopped");
         if (receiver.isFollower()
-                && proofs.findProof() != null
+                && readIndexes.findReadIndex() != null
                 && membership.listMembers().contains(self.withVoter(false))) {
             // Ratis takes the role of a listener only at its start.
             throw new IOException("this node has become a listener");
@@ -250,7 +250,7 @@ public final class RaftReplica implements AutoCloseable {
         sender.checkJoiningMembers();
         sender.removeFormerMembers();
         RatisInternals.clearFailedTransfer(division);
-        handover.checkFitness(proofs.getAppliedIndex(), monitor.listOtherVoterStates());
+        handover.checkFitness(readIndexes.getAppliedIndex(), monitor.listOtherVoterStates());
         membership.removeUnresponsiveListeners();
         relay.relayEntriesIfNeeded();
         snapshots.compactLog(isLowOnSpace);
@@ -270,9 +270,9 @@ public final class RaftReplica implements AutoCloseable {
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         LogPosition lastEntry = Comparators.max(
                 LogPosition.of(lastLogEntry), LogPosition.of(snapshot == null ? null : snapshot.getTermIndex()));
-        // A restart forgets the commit index, until a leader's proof restores it.
-        boolean isCommitIndexKnown =
-                proofs.findProof() != null && stateMachine.getRuleVersion() >= MIN_RULE_VERSION_OF_PUBLISHED_COMMITS;
+        // A restart forgets the commit index, until a leader's read index restores it.
+        boolean isCommitIndexKnown = readIndexes.findReadIndex() != null
+                && stateMachine.getRuleVersion() >= MIN_RULE_VERSION_OF_PUBLISHED_COMMITS;
         RaftConfiguration configuration = division.getRaftConf();
         long knownCommitIndex = division.getRaftLog().getLastCommittedIndex();
         List<Set<Integer>> voterSets = membership.listVoterSets();
@@ -288,24 +288,29 @@ public final class RaftReplica implements AutoCloseable {
     }
 
     /** Returns the applied index, with the latest time at which it covered every acknowledged write. */
-    public @Nullable Proof findAcknowledgementProof() {
-        Proof proof = proofs.findProof();
-        Proof leaderless = acknowledgementProofs.findProof();
-        return proof == null || leaderless == null || leaderless.nanos() - proof.nanos() <= 0
-                ? proof
-                : new Proof(proof.index(), leaderless.nanos());
+    public @Nullable ReadIndex findAcknowledgementReadIndex() {
+        ReadIndex readIndex = readIndexes.findReadIndex();
+        ReadIndex leaderless = acknowledgementReadIndexes.findReadIndex();
+        return readIndex == null || leaderless == null || leaderless.nanos() - readIndex.nanos() <= 0
+                ? readIndex
+                : new ReadIndex(readIndex.index(), leaderless.nanos());
     }
 
     public NodeStatus getStatus(List<StoreMember> membersOfOtherShards, @Nullable String spaceShortage) {
         DivisionInfo info = division.getInfo();
-        Long proofAgeMs = findAgeMs(findAcknowledgementProof());
-        Long leaderProofAgeMs = findAgeMs(proofs.findProof());
+        Long readIndexAgeMs = findAgeMs(findAcknowledgementReadIndex());
+        Long leaderReadIndexAgeMs = findAgeMs(readIndexes.findReadIndex());
         boolean isImporting = stateMachine.isImporting();
         String moveDetail = stateMachine.getMoveMark().findUnreadableReason();
-        boolean readable =
-                !isImporting && moveDetail == null && proofAgeMs != null && proofAgeMs < MAX_READABLE_AGE.toMillis();
-        boolean writable = leaderProofAgeMs != null
-                && Math.max(leaderProofAgeMs, proofs.getTimeSinceApply().toMillis()) < MAX_WRITABLE_AGE.toMillis();
+        boolean readable = !isImporting
+                && moveDetail == null
+                && readIndexAgeMs != null
+                && readIndexAgeMs < MAX_READABLE_AGE.toMillis();
+        boolean writable = leaderReadIndexAgeMs != null
+                && Math.max(
+                                leaderReadIndexAgeMs,
+                                readIndexes.getTimeSinceApply().toMillis())
+                        < MAX_WRITABLE_AGE.toMillis();
         List<StoreMember> members = membership.listMembers();
         boolean voting =
                 guard.isOpen() && members.stream().anyMatch(member -> member.id() == self.id() && member.voter());
@@ -337,16 +342,16 @@ public final class RaftReplica implements AutoCloseable {
                 voting,
                 leader == null ? null : ShardPeers.toNodeId(leader),
                 info.getCurrentTerm(),
-                proofs.getAppliedIndex(),
-                proofAgeMs,
+                readIndexes.getAppliedIndex(),
+                readIndexAgeMs,
                 detail,
                 Stream.concat(members.stream(), membersOfOtherShards.stream()).toList(),
                 zone,
                 stateMachine.getRuleVersion());
     }
 
-    private static @Nullable Long findAgeMs(@Nullable Proof proof) {
-        return proof == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - proof.nanos());
+    private static @Nullable Long findAgeMs(@Nullable ReadIndex readIndex) {
+        return readIndex == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readIndex.nanos());
     }
 
     public boolean isGuardWaiting() {
@@ -368,8 +373,8 @@ public final class RaftReplica implements AutoCloseable {
         return stateMachine.readRowProperty(name);
     }
 
-    public ProofTracker getProofs() {
-        return proofs;
+    public ReadIndexTracker getReadIndexes() {
+        return readIndexes;
     }
 
     public RaftReceiver getReceiver() {

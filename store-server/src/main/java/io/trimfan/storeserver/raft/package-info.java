@@ -1,4 +1,4 @@
-/** A node's part in its shard's Raft group: Ratis, the vote guard, proofs and forwarding. */
+/** A node's part in its shard's Raft group: Ratis, the vote guard, read indexes and forwarding. */
 @NullMarked
 package io.trimfan.storeserver.raft;
 

@@ -5,7 +5,7 @@ import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.RowTransition;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
-import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ReadIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,11 +57,11 @@ final class ChangeHistory {
         return new AppliedState(entry.getTerm(), entry.getIndex(), afterIndex, byteCount);
     }
 
-    /** Returns changes after {@code afterIndex}, up to the index of {@code proof}. */
-    static ChangePage readPage(Database database, long afterIndex, int maxEntityCount, Proof proof) {
-        if (afterIndex >= proof.index()) {
+    /** Returns changes after {@code afterIndex}, up to the index of {@code readIndex}. */
+    static ChangePage readPage(Database database, long afterIndex, int maxEntityCount, ReadIndex readIndex) {
+        if (afterIndex >= readIndex.index()) {
             return new ChangePage(
-                    false, EncodedTransitions.EMPTY, afterIndex, afterIndex == proof.index() ? proof : null);
+                    false, EncodedTransitions.EMPTY, afterIndex, afterIndex == readIndex.index() ? readIndex : null);
         }
         List<ByteBuffer> lists = new ArrayList<>();
         int entityCount = 0;
@@ -70,21 +70,21 @@ final class ChangeHistory {
             if (afterIndex
                     < AppliedState.decode(database.readValue(Keys.APPLIED_STATE))
                             .historyAfterIndex()) {
-                return new ChangePage(true, EncodedTransitions.EMPTY, proof.index(), proof);
+                return new ChangePage(true, EncodedTransitions.EMPTY, readIndex.index(), readIndex);
             }
             for (var entry = cursor.readNext(); entry != null; entry = cursor.readNext()) {
                 long index = Keys.getLastLong(entry.key());
-                if (index > proof.index()) {
+                if (index > readIndex.index()) {
                     break;
                 }
                 lists.add(viewTransitions(entry.value()));
                 entityCount += countEntities(entry.value());
-                if (entityCount >= maxEntityCount && index < proof.index()) {
+                if (entityCount >= maxEntityCount && index < readIndex.index()) {
                     return new ChangePage(false, EncodedTransitions.joinLists(lists), index, null);
                 }
             }
         }
-        return new ChangePage(false, EncodedTransitions.joinLists(lists), proof.index(), proof);
+        return new ChangePage(false, EncodedTransitions.joinLists(lists), readIndex.index(), readIndex);
     }
 
     private static int countEntities(byte[] value) {

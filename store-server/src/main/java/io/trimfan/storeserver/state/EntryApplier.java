@@ -35,7 +35,7 @@ final class EntryApplier {
 
     private static final int MAX_EXPIRIES_PER_EMPTY_ENTRY = 10_000;
 
-    /** From rule version 2 on, so that the expiry of large entities does not hold up the writes and the proofs. */
+    /** From rule version 2 on, so that the expiry of large entities does not hold up the writes and the read indexes. */
     private static final long MAX_EXPIRY_BYTES_PER_ENTRY = 32 << 20;
 
     /** A transaction stops holding further entities in memory at this size. It does not affect any result. */

@@ -11,7 +11,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.store.backend.IdPage;
 import io.trimfan.store.member.NodeStatus;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
-import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ReadIndex;
 import io.trimfan.storeserver.state.ShardReplica.Rows;
 import io.trimfan.storeserver.state.ShardReplica.Scan;
 import java.util.ArrayList;
@@ -49,15 +49,15 @@ public final class ShardReader implements AutoCloseable {
     }
 
     /**
-     * Omits the groups that have expired by {@code proofMillis}, the shard's time at {@code proof}, or by the last entry's
-     * time. After an outage, the first proofs precede the first new entry.
+     * Omits the groups that have expired by {@code readIndexMillis}, the shard's time at {@code readIndex}, or by the last entry's
+     * time. After an outage, the first read indexes precede the first new entry.
      */
-    public Rows readRows(Scope[] scopes, long[] ids, long maxBytes, Proof proof, long proofMillis) {
+    public Rows readRows(Scope[] scopes, long[] ids, long maxBytes, ReadIndex readIndex, long readIndexMillis) {
         // A fetch without keys asks only for the index, which the importer needs.
         if (ids.length > 0) {
             checkReadable();
         }
-        long timeMillis = Math.max(proofMillis, clock.timeMillis());
+        long timeMillis = Math.max(readIndexMillis, clock.timeMillis());
         byte[] @Nullable [] rows = new byte[ids.length][];
         long[] ttlMillis = {};
         byte[] @Nullable [] values = database.readEntities(
@@ -76,7 +76,7 @@ public final class ShardReader implements AutoCloseable {
                 ttlMillis[index] = live.ttlMillis();
             }
         }
-        return new Rows(proof, rows, ttlMillis);
+        return new Rows(readIndex, rows, ttlMillis);
     }
 
     public byte @Nullable [] readLayout(long layoutId) {
@@ -139,10 +139,10 @@ public final class ShardReader implements AutoCloseable {
         }
     }
 
-    public ChangePage readChanges(long afterIndex, int maxEntityCount, Proof proof) {
+    public ChangePage readChanges(long afterIndex, int maxEntityCount, ReadIndex readIndex) {
         // Otherwise the feed would confirm the absences that a root has cached.
         checkReadable();
-        return ChangeHistory.readPage(database, afterIndex, maxEntityCount, proof);
+        return ChangeHistory.readPage(database, afterIndex, maxEntityCount, readIndex);
     }
 
     /** Returns a scan that may outlive this reader, and that runs {@code closeListener} once. */

@@ -21,22 +21,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica exposes only committed changes, and a log index means the same on every replica of the shard. Methods
  * that return no future may read the disk, but never wait for a write or for the network. Failures are {@link
- * TrimfanException}s; reads throw {@code UNAVAILABLE} while the replica has no proof.
+ * TrimfanException}s; reads throw {@code UNAVAILABLE} while the replica has no read index.
  */
 public interface ShardReplica {
     /** Every change that was committed before {@code nanos}, a {@link System#nanoTime}, is at or below {@code index}. */
-    record Proof(long index, long nanos) {}
+    record ReadIndex(long index, long nanos) {}
 
     /**
      * The rows of one read.
      *
-     * @param proof each row is as of {@code proof.index()} or later. It needs no leader, and so covers only the changes that
-     *     were acknowledged before {@code proof.nanos()}.
+     * @param readIndex each row is as of {@code readIndex.index()} or later. It needs no leader, and so covers only the changes that
+     *     were acknowledged before {@code readIndex.nanos()}.
      * @param rows encoded rows, with null for an entity that has none
      * @param ttlMillis see {@link io.trimfan.store.wire.Reply.Rows}
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Rows(Proof proof, byte[] @Nullable [] rows, long[] ttlMillis) {}
+    record Rows(ReadIndex readIndex, byte[] @Nullable [] rows, long[] ttlMillis) {}
 
     /**
      * A part of the change history.
@@ -44,13 +44,13 @@ public interface ShardReplica {
      * @param truncated whether the history no longer reaches back to the requested index. Then {@code entities} is
      *     empty, and the reader continues from {@code lastIndex}.
      * @param lastIndex the index up to which {@code entities} is complete
-     * @param proof null unless the page reaches the replica's applied index, which is then {@code lastIndex}
+     * @param readIndex null unless the page reaches the replica's applied index, which is then {@code lastIndex}
      */
     record ChangePage(
             boolean truncated,
             EncodedTransitions entities,
             long lastIndex,
-            @Nullable Proof proof) {}
+            @Nullable ReadIndex readIndex) {}
 
     /** The shard as of one log index. One thread uses it at a time, and must close it. */
     interface Scan extends AutoCloseable {
@@ -83,9 +83,9 @@ public interface ShardReplica {
     @Nullable
     Long findDeadlineClock();
 
-    /** Returns the applied index with the time of the latest proof, which is renewed every 200 ms. Never blocks. */
+    /** Returns the applied index with the time of the latest read index, which is renewed every 200 ms. Never blocks. */
     @Nullable
-    Proof findProof();
+    ReadIndex findReadIndex();
 
     /** Reads the row of {@code ids[i]} in {@code scopes[i]}, for every i. Throws {@code TOO_LARGE} past {@code maxBytes}. */
     Rows readRows(Scope[] scopes, long[] ids, long maxBytes);
@@ -111,7 +111,7 @@ public interface ShardReplica {
     /** Returns the changes of whole log entries after {@code afterIndex}, stopping once they exceed {@code maxEntityCount}. */
     ChangePage readChanges(long afterIndex, int maxEntityCount);
 
-    /** Calls {@code listener}, which must not block, whenever the result of {@link #findProof} has changed. */
+    /** Calls {@code listener}, which must not block, whenever the result of {@link #findReadIndex} has changed. */
     void addProgressListener(Runnable listener);
 
     /**

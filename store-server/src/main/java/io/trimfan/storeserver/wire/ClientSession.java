@@ -25,7 +25,7 @@ import io.trimfan.store.wire.StoreFrameDecoder;
 import io.trimfan.store.wire.StoreMessage;
 import io.trimfan.store.wire.StoreMessage.Envelope;
 import io.trimfan.storeserver.state.ShardReplica;
-import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ReadIndex;
 import io.trimfan.transport.Frame;
 import io.trimfan.transport.ProtocolException;
 import java.io.IOException;
@@ -136,22 +136,22 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     }
 
     private CompletableFuture<Reply> handleRequest(Request<?> request, long arrivalNanos) {
-        Predicate<Proof> isLinearizable = proof -> proof.nanos() - arrivalNanos >= 0;
+        Predicate<ReadIndex> isLinearizable = readIndex -> readIndex.nanos() - arrivalNanos >= 0;
         return switch (request) {
             case Request.Hello hello -> completedFuture(authenticateClient(hello));
             case Request.ReadStatus _ -> completedFuture(readStatus());
             case Request.Fetch fetch -> {
                 checkCount("keys", fetch.keys().size(), Request.MAX_KEY_COUNT);
                 yield submitFetch(
-                        proof -> proof.index() >= fetch.minIndex()
-                                && (!fetch.linearizable() || isLinearizable.test(proof)),
+                        readIndex -> readIndex.index() >= fetch.minIndex()
+                                && (!fetch.linearizable() || isLinearizable.test(readIndex)),
                         fetch.keys());
             }
             case Request.ReadChanges(long afterIndex) ->
-                reads.submitFeedRead(proof -> proof.index() >= afterIndex, () -> readChanges(afterIndex));
+                reads.submitFeedRead(readIndex -> readIndex.index() >= afterIndex, () -> readChanges(afterIndex));
             case Request.ReadLayout(long layoutId) ->
                 reads.submitRead(_ -> true, () -> new Reply.Layout(replica.readLayout(layoutId)))
-                        // A layout never changes, so only its absence has to wait for a proof.
+                        // A layout never changes, so only its absence has to wait for a read index.
                         .thenCompose(reply -> reply instanceof Reply.Layout layout && layout.json() != null
                                 ? completedFuture(reply)
                                 : reads.submitRead(
@@ -164,16 +164,17 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
             }
             case Request.ListIds(long minIndex, Scope scope, Long lastId) ->
                 reads.submitRead(
-                        proof -> proof.index() >= minIndex,
+                        readIndex -> readIndex.index() >= minIndex,
                         () -> new Reply.Sample(EntityKey.listKeys(scope, replica.listIds(scope, lastId))));
             case Request.ReadEntities(long minIndex, List<EntityKey> keys) -> {
                 checkCount("keys", keys.size(), Request.MAX_KEY_COUNT);
                 yield reads.submitRead(
-                        proof -> proof.index() >= minIndex,
+                        readIndex -> readIndex.index() >= minIndex,
                         () -> new Reply.ScanPage(List.of(), replica.readEntities(keys, ENTITY_PAGE_BYTES)));
             }
             case Request.ReadMoveMark(long minIndex) ->
-                reads.submitRead(proof -> proof.index() >= minIndex, () -> new Reply.Mark(replica.readMoveMark()));
+                reads.submitRead(
+                        readIndex -> readIndex.index() >= minIndex, () -> new Reply.Mark(replica.readMoveMark()));
             case Request.Write(byte[] batch) -> submitBatch(batch);
             case Request.Scan(boolean isImporter) -> {
                 if (scan == null) {
@@ -214,7 +215,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     }
 
     /** Reads on the event loop while reads are quick, because waking another thread and being woken by it costs more. */
-    private CompletableFuture<Reply> submitFetch(Predicate<Proof> condition, List<EntityKey> keys) {
+    private CompletableFuture<Reply> submitFetch(Predicate<ReadIndex> condition, List<EntityKey> keys) {
         return reads.submitFetch(condition, maxBytes -> readRows(keys, maxBytes), wasLastReadQuick);
     }
 
@@ -236,22 +237,22 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
         wasLastReadQuick =
                 System.nanoTime() - startNanos < Math.min(MAX_INLINE_READ_NANOS, MAX_INLINE_NANOS_PER_ROW * ids.length);
         return new Reply.Rows(
-                rows.proof().index(), System.nanoTime() - rows.proof().nanos(), rows.rows(), rows.ttlMillis());
+                rows.readIndex().index(), System.nanoTime() - rows.readIndex().nanos(), rows.rows(), rows.ttlMillis());
     }
 
     private Reply readChanges(long afterIndex) {
         if (afterIndex == Request.ReadChanges.NO_INDEX) {
-            Proof proof = requireNonNull(replica.findProof(), "the replica has restarted");
+            ReadIndex readIndex = requireNonNull(replica.findReadIndex(), "the replica has restarted");
             return new Reply.Changes(
-                    proof.index(), System.nanoTime() - proof.nanos(), true, true, EncodedTransitions.EMPTY);
+                    readIndex.index(), System.nanoTime() - readIndex.nanos(), true, true, EncodedTransitions.EMPTY);
         }
         ShardReplica.ChangePage page = replica.readChanges(afterIndex, CHANGE_PAGE_SIZE);
-        Proof proof = page.proof();
+        ReadIndex readIndex = page.readIndex();
         return new Reply.Changes(
                 page.lastIndex(),
-                proof == null ? 0 : System.nanoTime() - proof.nanos(),
+                readIndex == null ? 0 : System.nanoTime() - readIndex.nanos(),
                 page.truncated(),
-                proof != null,
+                readIndex != null,
                 page.entities());
     }
 

@@ -9,7 +9,7 @@ import io.trimfan.store.backend.StoreFutures;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.storeserver.state.ShardReplica;
-import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ReadIndex;
 import io.trimfan.transport.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,7 @@ final class ReadScheduler implements AutoCloseable {
     static final int MAX_LARGE_FETCH_COUNT = 2;
 
     private record Read(
-            Predicate<Proof> condition,
+            Predicate<ReadIndex> condition,
             Supplier<Reply> reader,
             Executor executor,
             CompletableFuture<Reply> reply,
@@ -75,11 +75,12 @@ final class ReadScheduler implements AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 
-    CompletableFuture<Reply> submitRead(Predicate<Proof> condition, Supplier<Reply> reader) {
+    CompletableFuture<Reply> submitRead(Predicate<ReadIndex> condition, Supplier<Reply> reader) {
         return submitRead(condition, reader, readers);
     }
 
-    private CompletableFuture<Reply> submitRead(Predicate<Proof> condition, Supplier<Reply> reader, Executor executor) {
+    private CompletableFuture<Reply> submitRead(
+            Predicate<ReadIndex> condition, Supplier<Reply> reader, Executor executor) {
         if (!permits.tryAcquire()) {
             throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the node has %d reads in progress", MAX_READ_COUNT);
         }
@@ -96,10 +97,10 @@ final class ReadScheduler implements AutoCloseable {
      * Runs {@code reader}, which throws {@code TOO_LARGE} if the rows have more bytes than its argument. With {@code inline},
      * a small fetch that need not wait runs on this thread.
      */
-    CompletableFuture<Reply> submitFetch(Predicate<Proof> condition, LongFunction<Reply> reader, boolean inline) {
-        Proof proof = replica.findProof();
+    CompletableFuture<Reply> submitFetch(Predicate<ReadIndex> condition, LongFunction<Reply> reader, boolean inline) {
+        ReadIndex readIndex = replica.findReadIndex();
         Supplier<Reply> smallReader = () -> reader.apply(MAX_SMALL_FETCH_BYTES);
-        return StoreFutures.startOperation(() -> inline && proof != null && condition.test(proof)
+        return StoreFutures.startOperation(() -> inline && readIndex != null && condition.test(readIndex)
                         ? CompletableFuture.completedFuture(smallReader.get())
                         : submitRead(condition, smallReader))
                 .exceptionallyCompose(
@@ -108,7 +109,7 @@ final class ReadScheduler implements AutoCloseable {
                                 : CompletableFuture.failedFuture(failure));
     }
 
-    CompletableFuture<Reply> submitFeedRead(Predicate<Proof> condition, Supplier<Reply> reader) {
+    CompletableFuture<Reply> submitFeedRead(Predicate<ReadIndex> condition, Supplier<Reply> reader) {
         return submitRead(condition, reader, feedReader);
     }
 
@@ -121,8 +122,8 @@ final class ReadScheduler implements AutoCloseable {
     }
 
     private boolean tryStartRead(Read read) {
-        Proof proof = replica.findProof();
-        if (proof != null && !read.condition().test(proof) && !read.isExpired()) {
+        ReadIndex readIndex = replica.findReadIndex();
+        if (readIndex != null && !read.condition().test(readIndex) && !read.isExpired()) {
             return false;
         }
         read.executor().execute(() -> runRead(read));
@@ -132,8 +133,8 @@ final class ReadScheduler implements AutoCloseable {
     private void runRead(Read read) {
         try {
             // The replica may have restarted from its snapshot while the read was queued.
-            Proof proof = replica.findProof();
-            if (proof == null || !read.condition().test(proof)) {
+            ReadIndex readIndex = replica.findReadIndex();
+            if (readIndex == null || !read.condition().test(readIndex)) {
                 throw new TrimfanException(Code.UNAVAILABLE, "the node has not caught up with a leader of its shard");
             }
             if (read.isExpired()) {

@@ -36,7 +36,7 @@ public final class RequestMeters {
     void recordReply(Request<?> request, long arrivalNanos, int replyBytes) {
         if (request instanceof Request.Fetch fetch) {
             fetchedBytes.increment(replyBytes);
-            // A linearizable fetch waits for the next proof, however fast the replica is.
+            // A linearizable fetch waits for the next read index, however fast the replica is.
             if (!fetch.linearizable()) {
                 fetchTimer.record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
             }

@@ -246,7 +246,8 @@ final class SimulatedShard {
                     earlyOpeningCount++;
                 }
                 PollRound.Leader leader = round.findConfirmedLeader();
-                checkProperty(leader == null || leader.commitIndex() + 1 >= committedCount, "a proof misses a commit");
+                checkProperty(
+                        leader == null || leader.commitIndex() + 1 >= committedCount, "a readIndex misses a commit");
                 if (random.nextInt(4) == 0) {
                     // Stands for the response to a pre-vote.
                     raiseTerm(state.term());

@@ -24,7 +24,7 @@ import io.trimfan.store.LargeGroups;
 import io.trimfan.storeserver.config.RowOptions;
 import io.trimfan.storeserver.state.ShardReplica.ChangePage;
 import io.trimfan.storeserver.state.ShardReplica.Commit;
-import io.trimfan.storeserver.state.ShardReplica.Proof;
+import io.trimfan.storeserver.state.ShardReplica.ReadIndex;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -105,7 +105,7 @@ final class EntryApplierTest {
         assertThat(readPage(4, 100).truncated()).isTrue();
         assertThat(readPage(5, 100).entities().decode()).hasSize(MAX_HISTORY_ENTITY_COUNT);
         assertThat(readPage(5, 3).lastIndex()).isEqualTo(8);
-        assertThat(readPage(5, 3).proof()).isNull();
+        assertThat(readPage(5, 3).readIndex()).isNull();
         assertThat(readPage(16, 3)).isEqualTo(new ChangePage(false, EncodedTransitions.EMPTY, 16, null));
     }
 
@@ -239,7 +239,7 @@ final class EntryApplierTest {
         Scope[] scopes = new Scope[ids.length];
         Arrays.fill(scopes, Scope.CANDIDATE);
         try (ShardReader reader = applier.openReader()) {
-            return reader.readRows(scopes, ids, Long.MAX_VALUE, new Proof(lastIndex, 0), 0);
+            return reader.readRows(scopes, ids, Long.MAX_VALUE, new ReadIndex(lastIndex, 0), 0);
         }
     }
 
@@ -263,6 +263,6 @@ final class EntryApplierTest {
     }
 
     private ChangePage readPage(long afterIndex, int maxEntityCount) {
-        return ChangeHistory.readPage(database, afterIndex, maxEntityCount, new Proof(lastIndex, 0));
+        return ChangeHistory.readPage(database, afterIndex, maxEntityCount, new ReadIndex(lastIndex, 0));
     }
 }

@@ -26,7 +26,7 @@ final class ReadSchedulerTest {
     void largeFetchesTakeTurnsAndDelayNoSmallOne() {
         ShardReplica replica = Reflection.newProxy(
                 ShardReplica.class,
-                (_, method, _) -> method.getName().equals("findProof") ? new ShardReplica.Proof(0, 0) : null);
+                (_, method, _) -> method.getName().equals("findReadIndex") ? new ShardReplica.ReadIndex(0, 0) : null);
         Semaphore largeReadPermits = new Semaphore(0);
         LongFunction<Reply> largeReader = maxBytes -> {
             if (maxBytes <= ReadScheduler.MAX_SMALL_FETCH_BYTES) {
