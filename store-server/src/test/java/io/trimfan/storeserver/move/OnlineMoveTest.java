@@ -30,6 +30,10 @@ import io.trimfan.store.valkey.ValkeyServer;
 import io.trimfan.storeserver.TestStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -203,6 +207,55 @@ class OnlineMoveTest {
     }
 
     @Test
+    void lostChangesOfTheSourceAreFoundByAnotherComparison() throws IOException {
+        String sourceUri = startSource("sqlite");
+        String targetUri = startStore("target", 1);
+        TestMove move = createMove(sourceUri, targetUri);
+        FeatureStore store = move.startNode().store;
+        var _ = writeAll(store, 1).join();
+        Map<Long, String> expected = new HashMap<>();
+
+        move.runMove(step -> {
+            if (step == Step.VERIFIED && expected.isEmpty()) {
+                executeSql(
+                        sourceUri,
+                        "DROP TRIGGER log_candidate_rows_insert",
+                        "DROP TRIGGER log_candidate_rows_delete",
+                        "DELETE FROM candidate_rows WHERE id = 2");
+                submitEvents(store, createWrite(1, COUNT, 2));
+                expected.putAll(scanEntities(sourceUri));
+            }
+        });
+
+        assertThat(scanEntities(targetUri)).hasSize(ROW_COUNT - 1).isEqualTo(expected);
+    }
+
+    @Test
+    void entityAboveTheSizeOfABatchReplacesItsCopy() throws IOException {
+        String sourceUri = startSource("sqlite");
+        String targetUri = startStore("target", 1);
+        TestMove move = createMove(sourceUri, targetUri);
+        FeatureStore store = move.startNode().store;
+        submitEvents(store, createWrite(1, COUNT, 1));
+        AtomicLong revision = new AtomicLong();
+
+        move.runMove(step -> {
+            if (step == Step.COPIED) {
+                for (int index = 0; index < 48; index++) {
+                    Feature feature = Feature.of("f" + index, Scope.CANDIDATE, ValueType.INT64)
+                            .asList()
+                            .withGroup("g" + index);
+                    submitEvents(store, createWrite(1, feature, new long[60_000]));
+                }
+                revision.set(fetchRevisions(store, new long[] {1})[0]);
+            }
+        });
+
+        assertThat(fetchRevisions(store, new long[] {1})).containsExactly(revision.get());
+        assertThat(store.fetchStoreId()).isEqualTo(move.getTargetId());
+    }
+
+    @Test
     void targetWithRowsIsRefusedAndKeepsThem() throws IOException {
         String targetUri = startStore("target", 1);
         TestMove move = createMove(startSource("sqlite"), targetUri);
@@ -283,16 +336,26 @@ class OnlineMoveTest {
         }
     }
 
+    private static void executeSql(String uri, String... statements) {
+        try (Connection connection = DriverManager.getConnection("jdbc:" + uri);
+                Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+        } catch (SQLException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     private static GroupLayout createLayout(Feature feature) {
         return GroupLayout.of(new FeatureGroup(Scope.CANDIDATE, feature.group(), List.of(feature)));
     }
 
-    private static EntityWrite createWrite(long id, Feature feature, long value) {
+    private static EntityWrite createWrite(long id, Feature feature, long... values) {
         return new EntityWrite(
                 id,
                 List.of(PackedGroup.of(
-                        createLayout(feature),
-                        Map.of(feature.name(), FeatureValue.ofLongs(feature, new long[] {value})))));
+                        createLayout(feature), Map.of(feature.name(), FeatureValue.ofLongs(feature, values)))));
     }
 
     private TestMove createMove(String sourceUri, String targetUri) {

@@ -247,7 +247,7 @@ final class SimulatedShard {
                 }
                 PollRound.Leader leader = round.findConfirmedLeader();
                 checkProperty(
-                        leader == null || leader.commitIndex() + 1 >= committedCount, "a readIndex misses a commit");
+                        leader == null || leader.commitIndex() + 1 >= committedCount, "a read index misses a commit");
                 if (random.nextInt(4) == 0) {
                     // Stands for the response to a pre-vote.
                     raiseTerm(state.term());

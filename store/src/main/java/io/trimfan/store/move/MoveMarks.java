@@ -105,11 +105,11 @@ final class MoveMarks {
         }
     }
 
-    /** Lets other clients read the target, or stops them again. */
-    void setTargetFilled(boolean filled) {
+    /** Lets other clients read the target. Throws unless each of its shards takes writes, and is still this command's. */
+    void markTargetFilled() {
         List<MoveMark> marks = readMarks(target);
         checkOwned(marks);
-        replaceMarks(target, marks, owned.withPhase(filled ? Phase.FILLED : Phase.FILLING));
+        replaceMarks(target, marks, owned.withPhase(Phase.FILLED));
     }
 
     /** Returns the source's marks, without a pause. */

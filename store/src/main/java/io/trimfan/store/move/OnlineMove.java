@@ -88,6 +88,9 @@ public final class OnlineMove {
                     copier.getCopiedCount(),
                     copier.getCopiedBytes(),
                     pauseStopwatch.elapsed().toMillis());
+        } catch (TrimfanException e) {
+            throw new TrimfanException(
+                    e.getCode(), e, "%s. Repeat the command to resume the move, or pass --abandon", e.getMessage());
         }
     }
 
@@ -169,7 +172,7 @@ public final class OnlineMove {
             coordinator.reportProgress(
                     "Repaired %d entities, so the stores are compared again.".formatted(differenceCount));
         }
-        marks.setTargetFilled(true);
+        marks.markTargetFilled();
         coordinator.recordPendingMove(true);
         coordinator.reportStep(Step.VERIFIED);
     }
@@ -238,6 +241,8 @@ public final class OnlineMove {
 
     /** Returns the first shard's mark after the attempt. */
     private MoveMark tryPause(SourceFollower follower, List<MoveMark> sourceMarks) {
+        // A round without changes would not notice that the target is down.
+        marks.markTargetFilled();
         catchUp(follower);
         // The rest of the time is for a writer to end the pause and repeat its write.
         MoveMark pause = marks.createPause(options.maxWritePause.multipliedBy(3).dividedBy(5));
