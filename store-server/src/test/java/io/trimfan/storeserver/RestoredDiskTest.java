@@ -69,8 +69,7 @@ class RestoredDiskTest {
         store.restoreDisk(1);
         store.startAll();
 
-        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1)))
-                .isFalse();
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
         long revision = writeRow(client, 100);
         assertThat(FeatureStoreContract.fetchRow(client, 100).getRevision()).isEqualTo(revision);
     }
@@ -90,8 +89,7 @@ class RestoredDiskTest {
         }
         store.startAll();
 
-        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1)))
-                .isFalse();
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
     }
 
     @Test
@@ -111,8 +109,7 @@ class RestoredDiskTest {
         store.setFreeBytes(1, Long.MAX_VALUE);
         store.awaitWritable(1);
 
-        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1)))
-                .isFalse();
+        assertThat(listener.isCovered(1, startNanos, listener.awaitProof(1))).isFalse();
         long revision = writeRow(client, 100);
         assertThat(FeatureStoreContract.fetchRow(client, 100).getRevision()).isEqualTo(revision);
     }

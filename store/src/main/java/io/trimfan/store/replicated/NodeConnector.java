@@ -78,6 +78,14 @@ final class NodeConnector implements AutoCloseable {
         return negotiateVersion(address, StoreMessage.PROTOCOL_VERSION);
     }
 
+    /** Like {@link #connect}, but never completes with a failure that the closing of this connector has caused. */
+    CompletableFuture<NodeConnection> connectUnlessClosing(HostAndPort address) {
+        return connect(address)
+                .exceptionallyCompose(failure -> scheduler.eventLoop().isShuttingDown()
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** A node refuses a later protocol version than its own with {@code FAILED_PRECONDITION}, and closes the connection. */
     private CompletableFuture<NodeConnection> negotiateVersion(HostAndPort address, int version) {
         return connect(address, new Request.Hello(version, hello.nodeToken(), hello.writeToken()))

@@ -56,7 +56,8 @@ public final class ReplicatedBackend implements StoreBackend {
         this.connector = connector;
         NodeStatus status = StoreStatusClient.discoverStore(uri, connector);
         storeId = requireNonNull(status.storeId());
-        pool = new ConnectionPool(connector.getScheduler(), connector::connect, uri.addresses(), storeId, zone);
+        pool = new ConnectionPool(
+                connector.getScheduler(), connector::connectUnlessClosing, uri.addresses(), storeId, zone);
         shards = IntStream.range(0, status.shardCount())
                 .mapToObj(shard -> new ShardClient(shard, connector, pool))
                 .toList();
