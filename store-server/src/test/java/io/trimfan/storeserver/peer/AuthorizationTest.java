@@ -165,6 +165,8 @@ final class AuthorizationTest {
                 new Request.ReadLayout(1),
                 new Request.SampleIds(Scope.CANDIDATE, 1),
                 new Request.ListIds(0, Scope.CANDIDATE, null),
+                new Request.ReadEntities(0, List.of()),
+                new Request.ReadMoveMark(0),
                 new Request.Scan(false),
                 new Request.Write(TestRows.createBatch(new UUID(1, 2), 0, 0, TestRows.createWrite(1, 1))
                         .encode()));
