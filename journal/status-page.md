@@ -50,7 +50,7 @@ Two reported faults were already fixed: `gather` was recorded for 900 of 901 req
 | --- | --- |
 | The time until each partition's result | Rejected. After a hedge, it blames the replica that answered. |
 | The ejections that routing makes | Rejected. A full-size run had 51,787 in 72 s, and a state that lasts 40 ms is missed by a poll. |
-| A histogram per leaf on each root | Rejected. 150 roots with 120 leaves each would add 250,000 series. |
+| A histogram per leaf on each root | Rejected. 150 roots with 120 leaves each would add 234,000 series. |
 | The mean round trip over 10 s | Rejected on paper. An idle root has 3 to 6 heartbeats in that time, so one pause would make a leaf slow. |
 | The median of each second's mean round trip, less the scoring | Chosen for the page. A second without an answer counts once the leaf is unresponsive. It takes half of the window to react. |
 | The leaf's own estimate of each message's delay | Chosen for the metrics. It covers all roots with 13 series per leaf, and heartbeats keep it alive while the roots avoid the leaf. |
@@ -62,8 +62,18 @@ The delays of 40 frames and the stages of one response cost 0.6 to 0.8 µs, unco
 The first version ranked by the leaves' CPU utilization, and warned at 80%. But at full size a saturated partition's leaves were 72% busy, and their hosts took the rest. So a
 partition that the pool judges saturated, by the wait in its queues, now ranks first.
 
-A root connects to 3 of a partition's leaves. It reads the others' states and all loads from the registry, and only while a page is open: watching
+A root connects to only a subset of a partition's leaves. It reads the others' states and all loads from the registry, and only while a page is open: watching
 300 reports that change every 10 s would wake each of 150 roots 30 times per second.
+
+### False alarms
+
+A pooled cluster with more leaves than the subset showed three, which the sample data had not:
+
+- A spare was "down" while its connection opened. Two rules on the previous second's state did not cure that, because a root can take and release a spare twice per second. A leaf is now down only after a connection to it has failed.
+- A leaf that the pool moved "failed" in its old partition while it drained, and counted twice in its zone.
+- Every leaf with little traffic "lagged", because a paused stream reports its position. It now lags only if it lacks a row of the index.
+
+A killed publisher also vanished from the page after a minute, so a single publisher is now a warning.
 
 ### The store
 
@@ -78,5 +88,9 @@ during a canary for all users, and would keep an undeployed model's. So a versio
 ### The dashboard
 
 A label per partition on every series of a leaf would end them all when the leaf moves, and the benchmark reads them without labels. So one series, `trimfan_leaf_info`, has it, and queries join.
+
+For the full size, a script served copies of real scrapes as 150 roots with 28 versions and 300 leaves. Prometheus 2.42 on 2 shared cores held their 284,000 series in 1.2 GB.
+Over 11 minutes of samples, the dashboard's 55 queries took 4 s in all, the slowest 1.3 s, and none returned over 28 lines. The panels and alerts named the one slow leaf and the one busy
+partition. Longer ranges were not measured.
 
 No Grafana package was available from Debian 12 or conda-forge, so the dashboard has not been rendered.

@@ -121,6 +121,7 @@ public final class RootServer implements AutoCloseable {
                 engine,
                 engine.getMetrics(),
                 engine.getRowCache(),
+                engine.getIndexBatches(),
                 store,
                 registry,
                 indexSubscription == null ? () -> null : indexSubscription::describeIndex,

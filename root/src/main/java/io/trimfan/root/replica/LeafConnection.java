@@ -369,6 +369,9 @@ public final class LeafConnection implements LinkListener {
         if (cause instanceof ProtocolException) {
             context.metrics().recordProtocolError();
         }
+        if (cause != null) {
+            observation.recordFailure();
+        }
         closeListener.accept(cause);
         pendingRequests.failAll(Reason.UNAVAILABLE);
     }

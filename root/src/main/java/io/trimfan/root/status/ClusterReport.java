@@ -1,7 +1,6 @@
 package io.trimfan.root.status;
 
 import io.trimfan.stream.wire.PublisherStatus;
-import io.trimfan.transport.Message.TableStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +24,26 @@ public record ClusterReport(
     public static final ClusterReport EMPTY =
             new ClusterReport(Map.of(), List.of(), List.of(), null, RegistryReport.EMPTY);
 
-    /** {@code delayMs} is that of {@link LeafDelays}, or null if the root has too few answers from the leaf. */
-    public record Leaf(@Nullable String zone, @Nullable Double delayMs, TableStatus tables) {}
+    /**
+     * A registered leaf.
+     *
+     * @param failing whether a connection to it has failed, and none has opened since. A spare is disconnected without that.
+     * @param delayMs that of {@link LeafDelays}, or null if the root has too few answers from the leaf
+     */
+    public record Leaf(
+            String partition,
+            @Nullable String zone,
+            boolean failing,
+            @Nullable Double delayMs,
+            Rows rows) {}
+
+    /** Whether a leaf's tables have the rows of this root's index. */
+    public enum Rows {
+        CURRENT,
+        LAGGING,
+        /** They lag because the leaf has paused its stream. */
+        PAUSED
+    }
 
     /** A leaf that has left the registry, and that no other has replaced. */
     public record Departure(String leafId, String partition, Instant time) {}

@@ -63,9 +63,7 @@ final class LeafProblems {
                     partition.partition(),
                     partition.leaves().isEmpty()
                             ? "its leaves have stopped, or none was started"
-                            : describeFailures(
-                                    partition,
-                                    leaf -> leaf.used() || leaf.state().isFailed()),
+                            : describeFailures(partition, _ -> true),
                     describeLoss(partition)));
         }
     }

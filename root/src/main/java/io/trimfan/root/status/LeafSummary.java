@@ -6,7 +6,7 @@ import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.registry.admin.RegisteredLeaf;
 import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
-import io.trimfan.transport.Message.TableStatus;
+import io.trimfan.root.status.ClusterReport.Rows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,8 @@ public record LeafSummary(
         @Nullable Double delayMs,
         @Nullable Double utilization,
         @Nullable String note) {
+    private static final ClusterReport.Leaf UNOBSERVED = new ClusterReport.Leaf("", null, true, null, Rows.CURRENT);
+
     /** Of several that apply, the first. */
     public enum State {
         DOWN,
@@ -53,16 +55,16 @@ public record LeafSummary(
     /** A leaf whose delay is at least {@code slowDelayMs} is slow. */
     static LeafSummary of(
             ReplicaStatus replica, @Nullable Deployment deployment, ClusterReport cluster, double slowDelayMs) {
-        ClusterReport.Leaf observed =
-                cluster.leaves().getOrDefault(replica.leafId(), new ClusterReport.Leaf(null, null, TableStatus.NONE));
+        ClusterReport.Leaf observed = cluster.leaves().getOrDefault(replica.leafId(), UNOBSERVED);
         RegisteredLeaf registered = cluster.registry().leaves().get(replica.leafId());
         LeafRecord record = registered == null ? null : registered.record();
-        boolean used = replica.health() != Health.STANDBY;
+        boolean isDisconnected = replica.health() == Health.DISCONNECTED;
+        boolean used = replica.health() != Health.STANDBY && (!isDisconnected || observed.failing());
         String version = used || record == null ? replica.version() : record.version();
         Double delayMs = used ? observed.delayMs() : null;
         String note = record == null ? null : record.error();
         State state;
-        if (replica.health() == Health.DISCONNECTED || (!used && registered != null && record == null)) {
+        if (used ? isDisconnected : registered != null && record == null) {
             state = State.DOWN;
         } else if (replica.health() == Health.UNRESPONSIVE) {
             state = State.UNRESPONSIVE;
@@ -76,9 +78,9 @@ public record LeafSummary(
             state = State.EJECTED;
         } else if (registered != null && record != null && deployment != null && !registered.hasConverged(deployment)) {
             state = State.LOADING;
-        } else if (used && !observed.tables().positions().isEmpty()) {
+        } else if (used && observed.rows() != Rows.CURRENT) {
             state = State.LAGGING;
-            note = observed.tables().paused() ? "its stream is paused until its frames have paid for it" : null;
+            note = observed.rows() == Rows.PAUSED ? "its stream is paused until its frames have paid for it" : null;
         } else {
             state = classifyVersion(version, deployment);
         }

@@ -5,6 +5,7 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.pool.LeafLoad;
 import io.trimfan.root.scoring.RootStatus;
 import io.trimfan.root.scoring.RootStatus.PartitionStatus;
+import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,7 @@ public record PartitionSummary(
         return status.partitions().stream()
                 .map(partition -> {
                     List<LeafSummary> leaves = partition.replicas().stream()
+                            .filter(replica -> !hasMovedAway(replica, partition, cluster))
                             .map(replica ->
                                     LeafSummary.of(replica, deployments.get(partition.model()), cluster, slowDelayMs))
                             .toList();
@@ -63,6 +65,12 @@ public record PartitionSummary(
                             leaves);
                 })
                 .toList();
+    }
+
+    /** A root keeps the old connection of a leaf that the pool has moved while that drains. */
+    private static boolean hasMovedAway(ReplicaStatus replica, PartitionStatus partition, ClusterReport cluster) {
+        ClusterReport.Leaf leaf = cluster.leaves().get(replica.leafId());
+        return leaf != null && !leaf.partition().equals(partition.partition()) && !LeafProblems.isAnswering(replica);
     }
 
     private static State classifyPartition(PartitionStatus partition, List<LeafSummary> leaves) {

@@ -49,6 +49,9 @@ final class SourceProblems {
                 .toList();
         if (!failures.isEmpty()) {
             problems.add(Problem.ofWarning("Of the publishers, %s.", joinNames(failures)));
+        } else if (index.publishers().size() == 1) {
+            problems.add(
+                    Problem.ofWarning("Only one publisher runs. If it fails, every leaf must load its rows again."));
         }
     }
 

@@ -10,32 +10,23 @@ import io.trimfan.core.deployment.LeafEndpoint;
 import io.trimfan.node.VersionMeters;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.registry.storage.RecordReader;
+import io.trimfan.root.fetch.IndexBatches;
 import io.trimfan.root.fetch.RowCache;
-import io.trimfan.root.metrics.LeafObservation;
 import io.trimfan.root.metrics.RootMetrics;
 import io.trimfan.root.scoring.RootStatus;
-import io.trimfan.root.scoring.RootStatus.Health;
 import io.trimfan.root.scoring.ScoringService;
 import io.trimfan.store.FeatureStore;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Observes a root's leaves, store and publishers once per second, on a thread of its own, for the page and the gauges. Thread-safe. */
 public final class StatusMonitor implements AutoCloseable {
-    /** The delay of a second throughout which a leaf has owed an answer. */
-    private static final OptionalDouble UNRESPONSIVE_DELAY_MS = OptionalDouble.of(1000);
-
     private static final Logger logger = LoggerFactory.getLogger(StatusMonitor.class);
 
     private final ScoringService service;
@@ -52,13 +43,14 @@ public final class StatusMonitor implements AutoCloseable {
     // Only the monitor's thread accesses these.
     private final StoreProbe storeProbe;
     private final LeafDepartures departures = new LeafDepartures();
-    private final Map<String, LeafDelays> delaysByLeaf = new HashMap<>();
+    private final LeafTracker leafTracker;
 
     /** {@code indexReader} returns null if the root has no index. */
     public StatusMonitor(
             ScoringService service,
             RootMetrics metrics,
             RowCache cache,
+            IndexBatches batches,
             FeatureStore store,
             RegistryClient registry,
             Supplier<ClusterReport.@Nullable Index> indexReader,
@@ -73,6 +65,7 @@ public final class StatusMonitor implements AutoCloseable {
         storeProbe = new StoreProbe(
                 store.getShardCount(),
                 key -> store.fetchRecentRows(List.of(key)).getFirst().result());
+        leafTracker = new LeafTracker(metrics::getLeafObservation, batches::hasEveryRow);
         gauges = new ClusterGauges(meterRegistry);
     }
 
@@ -99,7 +92,7 @@ public final class StatusMonitor implements AutoCloseable {
             RootStatus status = service.getStatus();
             List<LeafEndpoint> leaves = endpoints;
             report = new ClusterReport(
-                    observeLeaves(leaves, status),
+                    leafTracker.observeLeaves(leaves, status),
                     departures.updateLeaves(leaves, service.getTopology().partitions(), Instant.now()),
                     storeProbe.checkShards(hasChangeFeed, cache::isShardProven),
                     indexReader.get(),
@@ -110,26 +103,6 @@ public final class StatusMonitor implements AutoCloseable {
             // The executor would otherwise end the schedule, and the page would keep its last state.
             logger.warn("Cannot observe the cluster for the status page", e);
         }
-    }
-
-    private Map<String, ClusterReport.Leaf> observeLeaves(List<LeafEndpoint> leaves, RootStatus status) {
-        Set<String> unresponsiveIds = status.partitions().stream()
-                .flatMap(partition -> partition.replicas().stream())
-                .filter(replica -> replica.health() == Health.UNRESPONSIVE)
-                .map(RootStatus.ReplicaStatus::leafId)
-                .collect(Collectors.toSet());
-        Map<String, ClusterReport.Leaf> observedLeaves = new HashMap<>();
-        for (LeafEndpoint leaf : leaves) {
-            LeafObservation observation = metrics.getLeafObservation(leaf.leafId());
-            OptionalDouble meanMs = observation.drainMeanDelayMs();
-            LeafDelays delays = delaysByLeaf.computeIfAbsent(leaf.leafId(), _ -> new LeafDelays());
-            delays.addSecond(unresponsiveIds.contains(leaf.leafId()) ? UNRESPONSIVE_DELAY_MS : meanMs);
-            observedLeaves.put(
-                    leaf.leafId(),
-                    new ClusterReport.Leaf(leaf.zone(), delays.computeDelayMs(), observation.getTableStatus()));
-        }
-        delaysByLeaf.keySet().retainAll(observedLeaves.keySet());
-        return observedLeaves;
     }
 
     /** The root keeps the deployment of a model that no partition serves any more. */

@@ -29,7 +29,12 @@ function createPartitionPanel({ busiest_partition }, partitions) {
       ? `Its leaves' threads compute ${formatShare(busiest[0].utilization)} of the time${busiest[0].saturated ? ", and frames queue" : ""}`
       : "No leaf has reported its load",
     ["Partition", "Model", "Leaves", "Busy"],
-    busiest.map((entry) => [entry.partition, entry.model ?? NO_VALUE, entry.leaves.length, createMeter(entry)]),
+    busiest.map((entry) => [
+      entry.partition,
+      entry.model ?? NO_VALUE,
+      entry.leaves.filter((leaf) => leaf.utilization !== null).length,
+      createMeter(entry),
+    ]),
   );
 }
 

@@ -65,7 +65,7 @@ function createLeaves({ model, leaves }, replicaById, isCompact) {
   const labelled = sorted.filter(({ state }) => LABELLED_STATES.includes(state)).slice(0, MAX_LABEL_COUNT_PER_PARTITION);
   return sorted.map((leaf, index) => {
     const element = createLeaf(leaf, replicaById.get(leaf.leaf_id), !isCompact || labelled.includes(leaf));
-    element.classList.toggle("first-of-zone", index > 0 && leaf.zone !== sorted[index - 1].zone);
+    element.classList.toggle("first-of-zone", isCompact && index > 0 && leaf.zone !== sorted[index - 1].zone);
     return element;
   });
 }

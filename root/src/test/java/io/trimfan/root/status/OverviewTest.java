@@ -112,6 +112,25 @@ class OverviewTest {
     }
 
     @Test
+    void spareThatIsConnectingAndLeafThatHasMovedAreNoProblems() {
+        cluster.leaves.get("p0-3").health = Health.DISCONNECTED;
+        cluster.leaves.get("p0-3").failing = true;
+        cluster.leaves.get("p1-0").health = Health.NOT_SERVING;
+        assertThat(listProblems()).hasSize(2);
+
+        cluster.leaves.get("p0-3").failing = false;
+        cluster.leaves.get("p1-0").registeredPartition = "p2";
+        assertThat(listProblems()).isEmpty();
+    }
+
+    @Test
+    void lastPublisherIsAProblem() {
+        cluster.publishers.subList(1, 3).clear();
+
+        assertThat(listProblems()).singleElement().asString().contains("Only one publisher runs");
+    }
+
+    @Test
     void leafThatHasLeftIsAProblem() {
         cluster.leaves.remove("p0-4");
         cluster.departures.add(new ClusterReport.Departure("p0-4", "p0", NOW));

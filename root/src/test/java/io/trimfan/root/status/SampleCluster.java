@@ -17,11 +17,9 @@ import io.trimfan.root.scoring.RootStatus.Quantiles;
 import io.trimfan.root.scoring.RootStatus.ReplicaStatus;
 import io.trimfan.root.status.ClusterReport.Publisher;
 import io.trimfan.root.status.ClusterReport.PublisherState;
+import io.trimfan.root.status.ClusterReport.Rows;
 import io.trimfan.root.status.ClusterReport.Shard;
 import io.trimfan.root.status.RegistryReport.Change;
-import io.trimfan.transport.Message.TableStatus;
-import io.trimfan.transport.StreamPosition;
-import io.trimfan.transport.TablePosition;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +27,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +57,9 @@ public final class SampleCluster {
         public final String leafId;
         public final String partition;
         public final String zone;
+        public String registeredPartition;
         public Health health;
+        public boolean failing;
         public boolean online = true;
         public boolean lagging;
         public String version;
@@ -72,6 +71,7 @@ public final class SampleCluster {
         private Leaf(String partition, int index, String version) {
             leafId = partition + "-" + index;
             this.partition = partition;
+            registeredPartition = partition;
             this.version = version;
             zone = String.valueOf((char) ('a' + index % 3));
             health = index < 3 ? Health.SERVING : Health.STANDBY;
@@ -79,6 +79,7 @@ public final class SampleCluster {
 
         public void kill() {
             online = false;
+            failing = true;
             health = health == Health.STANDBY ? Health.STANDBY : Health.DISCONNECTED;
         }
     }
@@ -157,11 +158,14 @@ public final class SampleCluster {
         Map<String, RegisteredLeaf> registered = new HashMap<>();
         Map<String, LeafReport> reports = new HashMap<>();
         for (Leaf leaf : leaves.values()) {
-            TableStatus tables = leaf.lagging
-                    ? new TableStatus(Set.of(), List.of(new TablePosition(new StreamPosition(Map.of()), 0, 0)), false)
-                    : TableStatus.NONE;
             observed.put(
-                    leaf.leafId, new ClusterReport.Leaf(leaf.zone, isConnected(leaf) ? leaf.delayMs : null, tables));
+                    leaf.leafId,
+                    new ClusterReport.Leaf(
+                            leaf.registeredPartition,
+                            leaf.zone,
+                            leaf.failing,
+                            isConnected(leaf) ? leaf.delayMs : null,
+                            leaf.lagging ? Rows.LAGGING : Rows.CURRENT));
             registered.put(
                     leaf.leafId,
                     new RegisteredLeaf(
