@@ -1,5 +1,7 @@
 package io.trimfan.microbench.registry;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -11,6 +13,8 @@ import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.deployment.LeafRecord;
 import io.trimfan.core.deployment.ModelArtifact;
 import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.core.pool.LeafLoad;
+import io.trimfan.core.pool.LeafReport;
 import io.trimfan.launcher.ClusterSpec;
 import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
@@ -54,6 +58,7 @@ public final class RegistryScaleMeasurement {
         final RegistryClient registry =
                 RegistryClient.connect(cluster.getClusterFile().registry(), Credentials.NONE);
         volatile @Nullable ClusterState state;
+        volatile @Nullable LeafReport report;
 
         boolean hasState(Predicate<ClusterState> condition) {
             ClusterState latest = state;
@@ -109,6 +114,17 @@ public final class RegistryScaleMeasurement {
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(15)); // Every session expires.
         startMembers();
         measurePhase("change after an outage", () -> deployVersion(rollouts, "2"));
+
+        runConcurrently(leaves, leaf -> leaf.registry.close());
+        leaves.clear();
+        waitUntil(() -> roots.stream()
+                .allMatch(root -> root.hasState(state -> state.leaves().isEmpty())));
+        measurePhase("pooled leaves start", () -> {
+            IntStream.range(0, leafCount).parallel().forEach(this::startPooledLeaf);
+            waitUntil(() -> roots.stream()
+                    .allMatch(root -> root.hasState(state -> state.leaves().size() == leafCount)));
+        });
+        measurePhase("load reports for 10 s", this::reportLoads);
         runConcurrently(Stream.concat(roots.stream(), leaves.stream()).toList(), client -> client.registry.close());
     }
 
@@ -129,21 +145,58 @@ public final class RegistryScaleMeasurement {
 
     private void startLeaf(int index) {
         Client leaf = new Client();
-        String partition = "p" + index % PARTITION_COUNT;
+        leaves.add(leaf);
+        followPartition(leaf, index, "p" + index % PARTITION_COUNT);
+    }
+
+    private void startPooledLeaf(int index) {
+        Client leaf = new Client();
+        leaves.add(leaf);
+        LeafReport report = LeafReport.createInitial("leaf" + index, "host" + index, toZone(index), 4, true);
+        leaf.report = report;
+        leaf.registry.reportLeaf(report);
+        leaf.registry.joinPool(
+                assignments -> {
+                    String partition = assignments.partitionByLeaf().get(report.leafId());
+                    if (partition != null && report.equals(leaf.report)) {
+                        LeafReport ready = report.withStatus(partition, LeafReport.State.READY, null);
+                        leaf.report = ready;
+                        leaf.registry.reportLeaf(ready);
+                        followPartition(leaf, index, partition);
+                    }
+                },
+                _ -> 1);
+    }
+
+    private void reportLoads() {
+        for (Client leaf : leaves) {
+            LeafReport report = requireNonNull(leaf.report);
+            leaf.registry.reportLeaf(
+                    report.withStatus(report.partition(), report.state(), new LeafLoad(4000, 0.4, 3e-4, 1e-3)));
+            Uninterruptibles.sleepUninterruptibly(LeafLoad.INTERVAL.dividedBy(leaves.size()));
+        }
+    }
+
+    private static String toZone(int leafIndex) {
+        return "zone" + leafIndex % 3;
+    }
+
+    private static void followPartition(Client leaf, int index, String partition) {
         leaf.registry.watchPartition(
                 partition,
-                state -> leaf.registry.registerLeaf(new LeafRecord(
-                        "leaf" + index,
-                        partition,
-                        "127.0.0.1:1",
-                        "127.0.0.1:1",
-                        true,
-                        MODEL,
-                        findVersion(state),
-                        null,
-                        List.of(),
-                        null)));
-        leaves.add(leaf);
+                state -> leaf.registry.registerLeaf(
+                        new LeafRecord(
+                                "leaf" + index,
+                                partition,
+                                "127.0.0.1:1",
+                                "127.0.0.1:1",
+                                true,
+                                MODEL,
+                                findVersion(state),
+                                null,
+                                List.of(),
+                                null),
+                        toZone(index)));
     }
 
     private void deployVersion(RolloutAdmin rollouts, String version) {
