@@ -11,7 +11,7 @@ import io.trimfan.model.tree.TreeNode;
 
 /**
  * Estimates a leaf's CPU time per frame of about 900 candidates, in microseconds. Only the ratios between models matter, and only until
- * the pool has measured them. journal/leaf-pool.md compares the two.
+ * the pool has measured them. journal/leaf-pool.md has the calibration.
  */
 final class FrameCost {
     /** The network stack, the session and the stream. */

@@ -72,6 +72,9 @@ public final class PoolController {
         Set<String> onlineIds = collectLeafIds(reports);
         boolean isChanging = !collectLeafIds(previousReports).containsAll(onlineIds)
                 || !state.topology().equals(previousTopology);
+        if (previousReports.isEmpty()) {
+            planNanos = nowNanos;
+        }
         trackAbsences(onlineIds, current, nowNanos);
         previousReports = reports;
         previousTopology = state.topology();

@@ -1,7 +1,7 @@
 apiVersion: v1
 kind: Service
 metadata:
-  name: feature-store
+  name: store
 spec:
   clusterIP: None
   # Nodes must find each other before any of them is ready.
@@ -10,14 +10,13 @@ spec:
   ports:
     - {name: client, port: 7400}
 ---
-# One shard of three voters. For more shards, list three members each before the first start, and give each shard a StatefulSet
-# with its own ordinals and labels, so that its voters spread over the zones.
+# The three voters of one shard.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: feature-store
+  name: store
 spec:
-  serviceName: feature-store
+  serviceName: store
   replicas: 3
   ordinals: {start: 1}
   # A voter that starts waits for both other voters of its shard.
@@ -45,7 +44,7 @@ spec:
           args:
             - store
             - --id=$(POD_INDEX)
-            - --members=feature-store-1.feature-store:7400,feature-store-2.feature-store:7400,feature-store-3.feature-store:7400
+            - --members=$(STORE_MEMBERS)
             - --data-directory=/var/lib/trimfan/store
           env:
             - name: POD_INDEX
@@ -71,7 +70,7 @@ spec:
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: feature-store
+  name: store
 spec:
   maxUnavailable: 1
   selector:
