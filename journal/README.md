@@ -36,6 +36,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [The publisher and its stream](publisher.md)
 - [Distributing the leaves' tables](table-distribution.md)
 - [Leaves that lag, and a stream without credit](lagging-leaves.md)
+- [Heavy updates, and loads beside frames](heavy-updates.md)
 - [Testing resident rows](resident-rows-tests.md)
 
 ## Row reuse before resident rows
