@@ -51,6 +51,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [Hedging, ejection and admission](hedging-and-admission.md)
 - [One hedge policy beside one failure detector](hedge-policy.md)
 - [One subset of replicas per root](replica-subsets.md)
+- [One cost per replica, and hedges from spare capacity](replica-cost.md)
 - [The pool of leaves](leaf-pool.md)
 - [Keeping the byte bound by construction](byte-bound.md)
 - [Admission by queueing delay](admission.md)

@@ -1,5 +1,7 @@
 # One hedge policy beside one failure detector
 
+[replica-cost.md](replica-cost.md) has the later changes to the cost and the budget.
+
 ## Problem
 
 Leaves were hedged by an estimator of mean and deviation, ejection with backoff, an overdraft and a failover at half the timeout. The store

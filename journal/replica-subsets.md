@@ -1,5 +1,7 @@
 # One subset of replicas per root
 
+The subset has since grown to four, and no longer swaps slow members: see [replica-cost.md](replica-cost.md).
+
 ## Problem
 
 Each lane connected to its own 3 replicas per partition. A root with 7 busy lanes then used all of 20 replicas, and needed 800 mirrors
