@@ -102,6 +102,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [A stalled store shard](store-replicas.md)
 - [Moving slots without losing a row](store-resharding.md)
 - [Moving the feature store online](online-move.md)
+- [A replica that catches up under steady writes](store-catch-up.md)
 - [Bursts of FETCH_FAILED without a fault](store-overload.md)
 - [A clean restart while another voter is down](store-clean-restart.md)
 - [The registry records which feature store is the cluster's](store-identity.md)

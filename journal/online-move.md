@@ -33,3 +33,23 @@ rule of 4.5 s: its source does not know of the switch.
 
 - Every Valkey fetch first read the mark too. That was a third more bytes for a fetch of one row, and 1,024 of them then filled a paused server's receive window, which `ValkeyStoreTest` noticed.
   Now the monitor's poll looks for a mark, and fetches read it only while there is one. A move marks its source for longer than a proof lasts before it can switch.
+- The first version paused the writes without asking the target. A last round without changes does not touch it, so a target that had gone down since its verification would have taken all reads.
+  This was found by reading the code. Each attempt now first confirms its mark in every shard of the target.
+
+## Runs
+
+All processes shared 3 cores of a busy machine. Each line of the check is one run of `bin/check-store --move-from KIND` on the first version, and none failed. Its deadline is 1 s, and its JVMs have only the first compiler.
+
+| First source | Acknowledged changes | Scores | Gap in the writes: no fault | Killed in the pause | Killed after the decision | Both leaders killed | Oldest superseded row |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Replicated | 70,061 | 1.25 M | 0.4 s | 1.2 to 1.3 s | 0.2 to 0.5 s | 1.1 s | 1.25 s |
+| Valkey | 79,407 | 1.44 M | 0.3 s | 1.2 to 1.3 s | 0.2 to 0.6 s | 1.5 s | 1.30 s |
+| SQLite | 68,593 | 1.23 M | 0.3 s | 1.2 to 1.4 s | 0.2 to 0.5 s | 1.8 s | 1.70 s |
+
+A move does not excuse the bound of 2 s on a superseded row, as other faults do. The publisher did not compare its table with the store in the three switches of each run that check it.
+The slowest request took 286 ms, and 240 ms in the moves without a fault, whose copy had no rate limit.
+
+A `features load` of 10,000 rows per second ran through a move of 100,000 small rows. The pause was 66 ms, and the load ended on time without an error.
+
+A million rows of 1.2 kB were copied at 35,000 per second between single nodes, and at 19,000 between shards of three voters. Loading the same rows took 28 and 46 s against the copy's 28 and 53 s, so
+the copy runs at about the target's write rate on these cores. The verification reads both stores twice, and took 60 to 70% as long again. No move has run on separate machines, or with more than 2 shards.

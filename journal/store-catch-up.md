@@ -59,3 +59,18 @@ in calls of 250 rows, and `tc` limits the link to the new node.
 Three voters of 5 GB did not fit the disk space or the cores. The last run had 18,400 rows/s until the installation and about 15,200 during the replay, when both nodes
 applied entries on the same cores. Its leader had 7.0 GB on disk before the join and 15.1 GB at the peak, of which the log was 3.2 GB. Most of the rest is the pinned snapshot's files, which compaction
 had replaced. The old build also peaked at 15.0 GB. Calls took 49 ms at the median and 176 ms at p99, against 41 and 186 ms. One call failed, either during the initial load or later, and left no log line.
+
+## Snapshots during a bulk load
+
+A load of 10 million posts into one shard left 14 GB of log, and filled a voter's disk. Its snapshots had timed out. The scheduler asked Ratis for each, and that has two faults. Ratis serves the request on the
+thread that applies entries, only after all committed ones, and a node that is the load's bottleneck always has some. And each request starts a timer that is never canceled, which 30 s later fails whichever
+request is pending then. The log is purged only up to the snapshot before the last, so every failure adds to it. Ratis did nothing with the result, so the scheduler now publishes the checkpoint itself.
+
+One run each of `store.StoreMeasurement`'s load of 3 million rows of 1.2 kB. Three voters and the client shared 3 cores, and node 3 had a niceness of 5.
+
+| | Failed snapshots | Largest log of the leader, node 2 and node 3 | Load | Node 3 at the end |
+| --- | --- | --- | --- | --- |
+| Ratis's request | 1 on the leader, 2 on node 3 | 826, 552 and 1,638 MB | 126 s | 19 s behind |
+| Published by the scheduler | None | 550, 550 and 794 MB | 105 s | Current |
+
+The load of 10 million was not repeated. A leader still keeps its log for a member that is behind, up to the limits above.
