@@ -76,3 +76,5 @@ With plain frames at 20 per second, the same rule hedged a tenth of the requests
 | An unanswered health check only selects the budget, and every hedge needs an unusual latency | 238 and 289 hedges in about 84,000 requests, on quicker clusters; 114 in 35,000 around a twofold overload. Plain frames were not run again. |
 
 The cost is that a paused root's calls are lost when the usual latency is already close to the deadline. At a median of 25 ms, a pause of 4 s lost none.
+
+The estimates and the balancing above were later [replaced](slow-roots.md).
