@@ -173,11 +173,12 @@ final class HedgedRead<R extends Reply> {
         }
     }
 
+    /** The policy waits twice the latency that it is given. A read waits it once, since a pause of the alternative inflates its estimate. */
     private long getHedgeDelayNanos(@Nullable NodeConnection alternative, long nowNanos) {
         return request instanceof Request.Fetch fetch && fetch.linearizable()
                 ? LINEARIZABLE_HEDGE_DELAY_NANOS
                 : policy.getDelayNanos(
-                        alternative == null ? 0 : alternative.getMonitor().estimateLatencyNanos(nowNanos),
+                        alternative == null ? 0 : alternative.getMonitor().estimateLatencyNanos(nowNanos) / 2,
                         TARGET_NANOS);
     }
 
