@@ -70,6 +70,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 
 - [The client API](client-api.md)
 - [Hiding a root's failure in the client](client-library.md)
+- [Leaving slow roots](slow-roots.md)
 - [The Python client](python-client.md)
 
 ## Models and scoring
@@ -103,6 +104,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [Moving slots without losing a row](store-resharding.md)
 - [Moving the feature store online](online-move.md)
 - [A replica that catches up under steady writes](store-catch-up.md)
+- [The fetch's tail](fetch-tail.md)
 - [Bursts of FETCH_FAILED without a fault](store-overload.md)
 - [A clean restart while another voter is down](store-clean-restart.md)
 - [The registry records which feature store is the cluster's](store-identity.md)

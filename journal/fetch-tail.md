@@ -14,11 +14,15 @@ These are from the simulated clock of `HedgedReadTest`: 20,000 reads of one shar
 | --- | --- | --- | --- |
 | Before | 19 / 32, 6% | 25 / 35, 7% | 28 / 39, 8% |
 | `balance`, with one draw per read | 16 / 24, 10% | 18 / 26, 10% | 24 / 35, 10% |
-| **... and one hedge per 6 reads** | **15 / 22, 16%** | **17 / 25, 16%** | **22 / 30, 17%** |
-| ... and half the wait for the other replica's latency | 14 / 20, 17% | 15 / 21, 17% | 20 / 29, 17% |
+| ... and one hedge per 6 reads | 15 / 22, 16% | 17 / 25, 16% | 22 / 30, 17% |
+| ... after the monitor got [a shorter memory](replica-cost.md) | 17 / 25, 12% | 19 / 28, 12% | 25 / 35, 14% |
+| **... and a wait of the other replica's latency, not twice that** | **13 / 21, 16%** | **15 / 21, 17%** | **19 / 28, 17%** |
 | One hedge per 4 reads, and no such wait | 13 / 18, 23% | 13 / 18, 23% | 17 / 23, 25% |
 
-The last row fails the limit on a saturated shard's duplicates. The one before it would need a rule of its own for 2 ms. The rules on freshness did not change.
+The last row fails the limit on a saturated shard's duplicates. The rules on freshness did not change.
+
+With one paused replica beside two healthy ones, old and new are the same, at a p99 of 6 ms. That is the case of [the runs on real processes](slow-roots.md#real-processes), which used the table's third row and showed no gain: the fetch's p99 was 8 to 12 ms before,
+and 8 to 14 after. The chosen policy has run only in the simulation and the store's tests.
 
 Refusing a hedge to a replica with a backlog would allow a larger budget. It was not built: a fetch that waits for an election also looks like a backlog, and a read of a dead replica would then never leave it.
 

@@ -66,4 +66,19 @@ gRPC's hedging policy is still left out, for [the same reasons](client-library.m
 A client that sends only one root deadlines that it cannot meet raises that root's report, and other clients then avoid it. With two roots, the model shows no consistent gain: 0.38 to 0.90% against 0.35 to 0.69%, for an earlier form of the policy.
 The timer wakes a root 100 times per second.
 
-REAL
+## Real processes
+
+These runs compare 751835ba with that commit plus this change and [the fetch's](fetch-tail.md), alternately, on 4 cores of a busy machine. The workload was `slow-machines` with 4 roots, 3 x 2 leaves, 30,000 posts,
+200 requests per second and pauses of 25 ms. No score was wrong and no row stale. Its latencies are far below the deadline, so it shows the choice of roots, and not the hedges' timing.
+
+| | old | new |
+| --- | --- | --- |
+| Pauses from second 0: p99, ms | 29, 29, 43 | 17, 27, 36 |
+| ... p99.9, ms | 49, 52, 55 | 32, **111, 143** |
+| ... complete | 100% in all | 100%, 99.94%, **99.86%**, which fails the run |
+| Pauses from second 10, after a longer warm-up: p99, ms | 25, 25, 37 | 21, 18, 21 |
+| ... p99.9, ms | 49, 47, 61 | 45, 31, 38 |
+| ... complete | 100% in all | 100% in all |
+
+In the first series, the paused root answered 1 to 2% of the requests, against 6 to 9%. All incomplete responses of the new code were in second 0, whose median was also three times the usual one. The second series shows that
+the onset of pauses does not cause that. The likely cause is 16 barely compiled processes on 4 cores, just when the benchmark reads all their metrics. It was not traced, and no run of the old code had it.

@@ -9,7 +9,7 @@ unusually slow, no root seemed likely to answer in the rest of its deadline.
 **Fix.** Both decisions use unscaled latencies, from one estimate per power of two of the deadline (`LatencyByDeadline`). Balancing uses only
 means, and still scales them. The tester's script then lost 0 of 480 calls, and that of K207 completed 20 of 20.
 
-**Test.** `RetryPolicyTest.callsWithAnotherDeadlineDoNotChangeWhatIsSlow` and `RootTest.equalLatencyWithTwoDeadlinesIsEstimatedExactlyForBoth`.
+**Test.** `RetryPolicyTest.callsWithAnotherDeadlineDoNotChangeWhatIsSlow` and `RetryPolicyTest.equalLatencyWithTwoDeadlinesIsEstimatedExactlyForBoth`.
 Both failed with a single scaled estimate behind the new method signatures.
 
 **Cost.** Each range of deadlines starts without samples, so its first slow calls are hedged after a third of the deadline, within the budget.
