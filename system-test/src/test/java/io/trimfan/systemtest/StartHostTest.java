@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs deploy/hosts/start-host with a fake bin/trimfan, because real nodes would need the script's fixed ports. */
 class StartHostTest {
@@ -140,6 +142,22 @@ class StartHostTest {
         }
         await().atMost(TestCluster.TIMEOUT)
                 .until(() -> Files.readString(logFile).contains("root --id r0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, p1-0, --id p1-0 --partition p1 --port", "true, leaf-1, --id leaf-1 --port"})
+    void startsAFixedOrAPooledLeaf(boolean pooled, String leafId, String expectedOptions) throws Exception {
+        Files.writeString(directory.resolve("layout.sh"), "leaf_hosts=(a b)\npartition_count=2\nleaf_pool=" + pooled);
+
+        runScript("layout.sh", "b", "data", "logs");
+        try {
+            await().atMost(TestCluster.TIMEOUT)
+                    .untilAsserted(() -> assertThat(directory.resolve("logs/" + leafId + ".log"))
+                            .content()
+                            .contains(expectedOptions));
+        } finally {
+            runScript("--stop", "layout.sh", "b", "data", "logs");
+        }
     }
 
     @Test
