@@ -262,12 +262,14 @@ public final class LeafSession implements MovableLinkListener {
         metrics.recordQueueTime(lastQueueNanos);
         ProgressReporter reporter = getProgressReporter();
         reporter.startFrame(request.timeoutMicros(), startNanos);
-        progressListener = state.isShadowVersion(request.versionId())
-                ? new ShadowTimeLimit(
-                        reporter,
-                        this::getNanoTime,
-                        startNanos + ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), delayNanos))
-                : reporter;
+        if (state.isShadowVersion(request.versionId())) {
+            long limitNanos =
+                    ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), roots.getUserTimeouts(), delayNanos);
+            progressListener = new ShadowTimeLimit(reporter, this::getNanoTime, startNanos + limitNanos);
+        } else {
+            roots.getUserTimeouts().addSample(request.timeoutMicros());
+            progressListener = reporter;
+        }
         boolean expired = delayNanos > MICROSECONDS.toNanos(request.timeoutMicros());
         Message answer =
                 expired ? rejectRequest(request, RejectionReason.EXPIRED) : answerRequest(request, state, startNanos);

@@ -3,6 +3,7 @@ package io.trimfan.leaf;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.trimfan.core.LowQuantile;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.Message.Acknowledgement;
 import io.trimfan.transport.Message.PauseNotice;
@@ -22,6 +23,11 @@ public final class RootConnections {
     private final Map<Link, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
     private final Map<Thread, BusyPeriod> busyPeriods = new ConcurrentHashMap<>();
     private final Map<Thread, ProgressReporter> progressReporters = new ConcurrentHashMap<>();
+    private final LowQuantile userTimeouts = ShadowTimeLimit.createUserTimeouts();
+
+    LowQuantile getUserTimeouts() {
+        return userTimeouts;
+    }
 
     /** Returns the period that all connections of the calling thread share. */
     BusyPeriod getBusyPeriod() {

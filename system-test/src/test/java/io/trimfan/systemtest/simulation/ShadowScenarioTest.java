@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shadow canaries, and what roots record of a canary. Every response is also checked against the reference. */
 @ExtendWith(QuietLogs.class)
@@ -87,7 +86,6 @@ class ShadowScenarioTest {
     }
 
     @Test
-    @ExpectedToFail("Record 22: a shadow call holds its leaf for half of its own deadline, not of the shortest")
     void callsBehindASlowShadowWithALongerDeadlineThanTheirsAreComplete() {
         assertThat(runBesideSlowShadows(Duration.ofSeconds(1), ScoreQuery.DEFAULT_TIMEOUT))
                 .allMatch(CheckedRequest::isComplete);

@@ -28,6 +28,7 @@ final class SimulatedLink implements Link {
     private SimulatedLink peer;
     private long lastDeliveryNanos;
     private long shadowLimitNanos;
+    private int timeoutMicros;
     /** How long the latest delivery waited for the process. */
     private long queueNanos;
 
@@ -62,6 +63,9 @@ final class SimulatedLink implements Link {
                         + process.rowScoringNanos * reply.scores().length)
                 : 0;
         boolean isShadow = message instanceof Message.ScoreReply reply && process.isShadowVersion.test(reply.version());
+        if (message instanceof Message.ScoreReply && !isShadow) {
+            process.userTimeouts.addSample(timeoutMicros);
+        }
         if (isShadow && scoringNanos > shadowLimitNanos) {
             // Stands in for the leaf's own interruption, which needs a clock that advances while it scores.
             consumeFrameCpu(shadowLimitNanos);
@@ -181,8 +185,9 @@ final class SimulatedLink implements Link {
             message = MessageCodec.decode(frame);
             assertThat(corrupt).as("a corrupt frame was accepted").isFalse();
             if (message instanceof Message.ScoreRequest request) {
-                shadowLimitNanos =
-                        ShadowTimeLimit.computeLimitNanos(request.timeoutMicros(), events.getNanoTime() - sentNanos);
+                timeoutMicros = request.timeoutMicros();
+                shadowLimitNanos = ShadowTimeLimit.computeLimitNanos(
+                        request.timeoutMicros(), process.userTimeouts, events.getNanoTime() - sentNanos);
             }
             process.messageObserver.accept(peer.process.name, message);
             process.frameObserver.accept(message, frame.getLength());

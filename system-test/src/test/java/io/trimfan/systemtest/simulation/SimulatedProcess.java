@@ -2,6 +2,8 @@ package io.trimfan.systemtest.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.trimfan.core.LowQuantile;
+import io.trimfan.leaf.ShadowTimeLimit;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Scheduler;
 import java.util.ArrayDeque;
@@ -43,6 +45,9 @@ final class SimulatedProcess implements Scheduler {
 
     /** Whether a leaf scores a version as a shadow. */
     Predicate<String> isShadowVersion = _ -> false;
+
+    /** Stands in for a leaf's own estimate, by which it interrupts a shadow. */
+    final LowQuantile userTimeouts = ShadowTimeLimit.createUserTimeouts();
 
     boolean registryReachable = true;
     /** Whether a publisher's reads and feed work. */
