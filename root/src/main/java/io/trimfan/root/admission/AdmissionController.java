@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.trimfan.core.LowQuantile;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,14 @@ public final class AdmissionController {
     /** With fewer requests in progress, a late response is due to a pause or to its own size, and no refusal would help. */
     static final int MIN_LOADED_REQUEST_COUNT = 8;
 
-    /** The share of the timeout at which overload keeps a queue. A response can wait for the same threads or link again. */
+    /** The share of the timeout at which overload keeps a stage's queue. A response can wait for the same link again. */
     static final double TARGET_SHARE = 1.0 / 6;
 
     /** A request that would wait this share of its timeout for the root's threads fails anyway, so its refusal is never a loss. */
     private static final double OVERLOAD_SHARE = 0.75;
+
+    /** The share of the timeout at which overload keeps the wait for the root's threads. It must hold a whole batch. */
+    private static final double BACKLOG_SHARE = 0.25;
 
     /** An overloaded root refuses requests more often than this. */
     private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(100);
@@ -46,9 +50,18 @@ public final class AdmissionController {
 
     private static final int TIMEOUT_SAMPLE_COUNT = 16;
 
+    /** A request is large if its rows have this many times the bytes of a small request's. */
+    private static final int LARGE_REQUEST_FACTOR = 16;
+
+    /** While fewer requests fail, or are refused, a stage's limit costs more than it saves. */
+    private static final double SIGNIFICANT_SHARE = 0.125;
+
+    private static final double SHARE_WEIGHT = 1.0 / 64;
+
     private final LongSupplier clock;
     private final RowMemory rowMemory;
     private final ThreadBacklog threadBacklog = new ThreadBacklog();
+    private final LowQuantile smallRequestBytes = new LowQuantile((double) RowMemory.WORKER_BUFFER_BYTES);
     private final LinkBacklog linkBacklog;
     private final QueueMonitor storeQueue;
     private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
@@ -58,13 +71,19 @@ public final class AdmissionController {
     private volatile double timeoutNanos = (double) ScoreQuery.DEFAULT_TIMEOUT.toNanos();
 
     private volatile long arrivalNanos;
+    private volatile long sheddingNanos;
+    private volatile double missShare;
     private volatile long refusalNanos;
+    private volatile long threadRefusalNanos;
 
     @GuardedBy("this")
     private int activeCount;
 
     @GuardedBy("this")
     private int timeoutSampleCount;
+
+    @GuardedBy("this")
+    private double refusalShare;
 
     public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
         this.clock = clock;
@@ -73,12 +92,30 @@ public final class AdmissionController {
         storeQueue = createMonitor("the store");
         arrivalNanos = clock.getAsLong();
         refusalNanos = clock.getAsLong() - LOG_INTERVAL_NANOS;
+        threadRefusalNanos = refusalNanos;
+        sheddingNanos = refusalNanos;
     }
 
     /** Returns null at a limit. The permit counts only once its request is decoded, since a client can stall the upload. */
-    public @Nullable RequestPermit tryAdmit() {
+    public synchronized @Nullable RequestPermit tryAdmit() {
         arrivalNanos = getNanoTime();
-        return hasCapacity() ? new RequestPermit(this, threadBacklog, rowMemory) : null;
+        boolean isAdmitted = hasCapacity();
+        refusalShare += SHARE_WEIGHT * ((isAdmitted ? 0 : 1) - refusalShare);
+        if (refusalShare > SIGNIFICANT_SHARE) {
+            sheddingNanos = arrivalNanos;
+        }
+        return isAdmitted ? new RequestPermit(this, threadBacklog, rowMemory) : null;
+    }
+
+    /** Records which stages a request has stopped waiting for. */
+    public void recordOutcome(boolean missedStore, List<String> missedPartitions) {
+        if (missedStore) {
+            storeQueue.recordMiss();
+        }
+        missedPartitions.forEach(partition -> getPartitionQueue(partition).recordMiss());
+        synchronized (this) {
+            missShare = missShare + SHARE_WEIGHT * ((missedStore || !missedPartitions.isEmpty() ? 1 : 0) - missShare);
+        }
     }
 
     /** Returns the monitor for the answers of all leaves of {@code partition}. */
@@ -102,7 +139,7 @@ public final class AdmissionController {
 
     /** Whether a queue has just caused a refusal, or a stage has a limit. */
     public boolean isOverloaded() {
-        return getNanoTime() - refusalNanos < OVERLOAD_NANOS || !overloadedStages.isEmpty();
+        return getNanoTime() - refusalNanos < OVERLOAD_NANOS || hasOverloadedStage();
     }
 
     /** Returns about how many requests the root admits at a time. */
@@ -114,8 +151,17 @@ public final class AdmissionController {
         return arrivalNanos - startNanos >= 0;
     }
 
-    long getRefusalNanos() {
-        return refusalNanos;
+    /** Returns when the root last refused a significant share of the requests. */
+    long getSheddingNanos() {
+        return sheddingNanos;
+    }
+
+    boolean hasOverloadedStage() {
+        return !overloadedStages.isEmpty();
+    }
+
+    boolean hasFrequentMisses() {
+        return missShare > SIGNIFICANT_SHARE;
     }
 
     double getTimeoutNanos() {
@@ -138,11 +184,19 @@ public final class AdmissionController {
             return false;
         }
         activeCount++;
-        if (!overloadedStages.isEmpty()) {
+        if (hasOverloadedStage()) {
             storeQueue.recordRequest(query.candidateIds().length);
             partitions.forEach(partition -> getPartitionQueue(partition).recordRequest(query.candidateIds().length));
         }
         return true;
+    }
+
+    /** Refuses much larger requests than the others at a backlog that is too short to refuse those. */
+    boolean allowsRows(long byteCount) {
+        smallRequestBytes.addSample((double) byteCount);
+        return byteCount <= LARGE_REQUEST_FACTOR * smallRequestBytes.getEstimate()
+                || (!hasThreadOverload(getNanoTime())
+                        && threadBacklog.predictWaitNanos() <= TARGET_SHARE * timeoutNanos);
     }
 
     synchronized void finishRequest() {
@@ -167,8 +221,9 @@ public final class AdmissionController {
     }
 
     private @Nullable String findBottleneck(long nowNanos) {
-        double maxWaitShare = nowNanos - refusalNanos < OVERLOAD_NANOS ? TARGET_SHARE : OVERLOAD_SHARE;
+        double maxWaitShare = hasThreadOverload(nowNanos) ? BACKLOG_SHARE : OVERLOAD_SHARE;
         if (threadBacklog.predictWaitNanos() > maxWaitShare * timeoutNanos) {
+            threadRefusalNanos = nowNanos;
             return "the root's threads";
         }
         overloadedStages.removeIf(stage -> !stage.hasLimit(nowNanos));
@@ -178,6 +233,10 @@ public final class AdmissionController {
             }
         }
         return null;
+    }
+
+    private boolean hasThreadOverload(long nowNanos) {
+        return nowNanos - threadRefusalNanos < OVERLOAD_NANOS;
     }
 
     private QueueMonitor createMonitor(String name) {

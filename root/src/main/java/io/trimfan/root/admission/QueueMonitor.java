@@ -19,9 +19,6 @@ public final class QueueMonitor {
     /** Longer than a busy host stalls a machine, and short enough that the backlog of twice the capacity drains in a second. */
     private static final int MIN_SATURATED_COUNT = 6;
 
-    /** While fewer requests miss the stage's answer, a limit would cost more than it saves. */
-    private static final double MAX_MISS_SHARE = 0.05;
-
     /** A smaller change of the delay, relative to the time that has passed, is noise. */
     private static final double MIN_GROWTH_RATE = 0.05;
 
@@ -41,9 +38,10 @@ public final class QueueMonitor {
         final long startNanos;
         long minDelayNanos = Long.MAX_VALUE;
         double reportedNanos;
+        double totalDelayNanos;
         int answerCount;
         long servedCost;
-        int missCount;
+        boolean hasMiss;
         boolean hasExpiry;
 
         /** For how long the stage had none of this root's work. */
@@ -73,9 +71,6 @@ public final class QueueMonitor {
     /** The moving average of the intervals' mean reported queue time. */
     @GuardedBy("this")
     private double meanReportedNanos;
-
-    @GuardedBy("this")
-    private double meanMissShare;
 
     /** The highest queue time of the latest few answers. */
     @GuardedBy("this")
@@ -137,8 +132,8 @@ public final class QueueMonitor {
     }
 
     /** Records a request that has stopped waiting for the stage's answer. */
-    public synchronized void recordMiss() {
-        interval.missCount++;
+    synchronized void recordMiss() {
+        interval.hasMiss = true;
     }
 
     String getName() {
@@ -147,7 +142,7 @@ public final class QueueMonitor {
 
     /** Whether the stage is overloaded. */
     synchronized boolean hasLimit(long nowNanos) {
-        if (limit != null && limit.hasEnded(controller.getRefusalNanos(), nowNanos)) {
+        if (limit != null && limit.hasEnded(controller.getSheddingNanos(), nowNanos)) {
             limit = null;
         }
         return limit != null;
@@ -173,12 +168,29 @@ public final class QueueMonitor {
         answerNanos = nowNanos;
         interval.minDelayNanos = Math.min(interval.minDelayNanos, delayNanos);
         interval.reportedNanos += Math.min((double) queueNanos, controller.getTimeoutNanos());
+        interval.totalDelayNanos += Math.min((double) delayNanos, controller.getTimeoutNanos());
         interval.answerCount++;
         if (nowNanos - interval.startNanos >= INTERVAL_NANOS) {
             closeInterval(nowNanos - interval.startNanos, nowNanos);
             previousDelayNanos = interval.minDelayNanos;
             interval = new Interval(nowNanos);
         }
+    }
+
+    @GuardedBy("this")
+    private boolean isOverloadProven(double standingNanos) {
+        // Without arrivals a burst is draining, although each of its answers is later than the previous one.
+        if (!controller.hasArrivalSince(interval.startNanos)) {
+            return false;
+        }
+        // During another stage's overload this is most likely the same bottleneck, such as the link, and an error costs
+        // little.
+        if (controller.hasOverloadedStage() && interval.hasMiss) {
+            return saturatedCount >= MIN_SATURATED_COUNT / 3;
+        }
+        // A long timeout must not postpone the limit, since the backlog grows meanwhile.
+        return saturatedCount >= MIN_SATURATED_COUNT
+                && ((interval.hasMiss && controller.hasFrequentMisses()) || standingNanos > MAX_TIMEOUT_NANOS / 2.0);
     }
 
     @GuardedBy("this")
@@ -189,8 +201,6 @@ public final class QueueMonitor {
         double standingNanos = interval.minDelayNanos - Math.min(baseNanos, 3 * targetNanos);
         double growthRate = (double) (interval.minDelayNanos - previousDelayNanos) / lengthNanos;
         double reportedNanos = interval.reportedNanos / interval.answerCount;
-        meanMissShare +=
-                SAMPLE_WEIGHT * (Math.min(1, (double) interval.missCount / interval.answerCount) - meanMissShare);
         meanReportedNanos += SAMPLE_WEIGHT * (reportedNanos - meanReportedNanos);
 
         // Expiry bounds a reported queue, so it is judged by the whole timeout.
@@ -203,19 +213,14 @@ public final class QueueMonitor {
 
         RateLimit current = hasLimit(nowNanos) ? limit : null;
         if (current == null) {
-            // A longer timeout does not postpone the limit, since the backlog grows meanwhile.
-            boolean isHarmful = meanMissShare > MAX_MISS_SHARE || standingNanos > MAX_TIMEOUT_NANOS / 2.0;
-            // Without arrivals a burst is draining, although each of its answers is later than the previous one.
-            if (saturatedCount < MIN_SATURATED_COUNT
-                    || saturatedCost == 0
-                    || !isHarmful
-                    || !controller.hasArrivalSince(interval.startNanos)) {
+            if (saturatedCost == 0 || !isOverloadProven(standingNanos)) {
                 return;
             }
             current = new RateLimit((double) saturatedCost / saturatedNanos, nowNanos);
         }
-        // Pauses raise the mean at any load, so it may be twice the target.
-        double delayNanos = Math.max(standingNanos, reportedNanos - targetNanos);
+        // The quickest answer hides a queue at one connection or replica, but pauses raise the mean at any load.
+        double spreadNanos = interval.totalDelayNanos / interval.answerCount - interval.minDelayNanos;
+        double delayNanos = standingNanos + Math.max(0, spreadNanos - (interval.hasMiss ? 0 : targetNanos / 2));
         // Other roots' work fills the gaps between this root's.
         boolean hasOwnQueue = delayNanos < 2 * targetNanos && reportedNanos < targetNanos / 4;
         long busyNanos = Math.max(1, lengthNanos - (hasOwnQueue ? interval.idleNanos : 0));

@@ -20,7 +20,7 @@ final class RateLimit {
     /** Without a queue, the estimate of the capacity grows ever faster: by 40% in this time, and 14-fold in twice that. */
     private static final double PROBE_NANOS = (double) SECONDS.toNanos(1);
 
-    /** The limit ends if the root has refused nothing for this long, or an answer is overdue by this much. */
+    /** The limit ends if the root has refused little for this long, or an answer is overdue by this much. */
     private static final long RECOVERY_NANOS = SECONDS.toNanos(2);
 
     /** Twice the store's read timeout. Refusals drain any queue sooner, so a stage that stays late for longer is merely slow. */
@@ -82,8 +82,8 @@ final class RateLimit {
     }
 
     /** A stage that is slow at any load serves ever less as the rate falls. If its capacity did fall, that is detected anew. */
-    boolean hasEnded(long refusalNanos, long nowNanos) {
-        return Math.min(nowNanos - startNanos, nowNanos - refusalNanos) > RECOVERY_NANOS
+    boolean hasEnded(long sheddingNanos, long nowNanos) {
+        return Math.min(nowNanos - startNanos, nowNanos - sheddingNanos) > RECOVERY_NANOS
                 || nowNanos - answerDueNanos > RECOVERY_NANOS
                 || nowNanos - drainedNanos > MAX_DRAIN_NANOS
                 || capacity < provenCapacity / 2;
@@ -91,19 +91,20 @@ final class RateLimit {
 
     private void estimateCapacity(Sample sample, double targetNanos) {
         double throughput = (double) sample.servedCost / sample.busyNanos;
-        double error = sample.hasDrained ? Math.max(0, throughput - capacity) : throughput - capacity;
-        // Only a stage with a queue shows its capacity.
-        if (sample.delayNanos > targetNanos / 4) {
-            capacity += error * Math.min(1, sample.busyNanos / (2 * CORRECTION_NANOS));
-        }
-        if (sample.delayNanos <= targetNanos / 2) {
+        if (sample.delayNanos <= targetNanos / 4) {
             probeNanos += sample.lengthNanos;
             capacity *= 1 + Math.pow(probeNanos / PROBE_NANOS, 2) * sample.lengthNanos / PROBE_NANOS;
-        } else {
+            return;
+        }
+        // Only a stage with a queue shows its capacity.
+        double error = sample.hasDrained ? Math.max(0, throughput - capacity) : throughput - capacity;
+        capacity += error * Math.min(1, sample.busyNanos / (2 * CORRECTION_NANOS));
+        // A short queue can be chance, so the probe keeps its pace.
+        if (sample.delayNanos > targetNanos / 2) {
             probeNanos = 0;
-            if (sample.delayNanos <= targetNanos) {
-                provenCapacity = Math.max(provenCapacity, Math.min(capacity, throughput));
-            }
+        }
+        if (sample.delayNanos <= targetNanos) {
+            provenCapacity = Math.max(provenCapacity, Math.min(capacity, throughput));
         }
     }
 

@@ -37,6 +37,9 @@ public final class RequestPermit implements Permit {
     private boolean isWaiting;
 
     @GuardedBy("this")
+    private boolean isDropped;
+
+    @GuardedBy("this")
     private @Nullable Share share;
 
     @GuardedBy("this")
@@ -108,6 +111,11 @@ public final class RequestPermit implements Permit {
         }
     }
 
+    /** Tells that the request ends without its frames, which costs too little to show the root's capacity. */
+    public synchronized void markDropped() {
+        isDropped = true;
+    }
+
     /** Whether {@link #reserveBySample} must precede the fetch. */
     public synchronized boolean needsSample() {
         return needsSample;
@@ -121,6 +129,13 @@ public final class RequestPermit implements Permit {
     /** Counts the fetched rows, or throws {@link Code#RESOURCE_EXHAUSTED} or {@link Code#TOO_LARGE}. */
     public synchronized void reserveRows(FetchedRows user, FetchedRows candidates) {
         rowMemory.reserveRows(rowSize, requireNonNull(share).memory, user, candidates, share.outputCount);
+        // A resident row is not fetched, but has an ID and a score from each partition.
+        long scoreBytes = (long) Float.BYTES * candidates.getCount() * share.outputCount;
+        if (!controller.allowsRows(user.sumByteSizes() + candidates.sumByteSizes() + scoreBytes)) {
+            throw new TrimfanException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "the root is overloaded, and refuses its largest requests first; retry later");
+        }
     }
 
     /** Call just before the request sends its first frames. Throws {@link Code#RESOURCE_EXHAUSTED} if the link is congested. */
@@ -128,6 +143,7 @@ public final class RequestPermit implements Permit {
         if (!controller
                 .getLinkBacklog()
                 .tryAdmit(requireNonNull(share).timeoutNanos, sendsLargeRows, controller.getNanoTime())) {
+            markDropped();
             release();
             throw new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root's network link is overloaded; retry later");
         }
@@ -155,7 +171,9 @@ public final class RequestPermit implements Permit {
         if (share != null) {
             share.memory.close();
             setWaiting(false);
-            threadBacklog.recordCompletion(controller.getNanoTime());
+            if (!isDropped) {
+                threadBacklog.recordCompletion(controller.getNanoTime());
+            }
             controller.finishRequest();
             share = null;
         }
@@ -166,7 +184,7 @@ public final class RequestPermit implements Permit {
         return startedUnderLoad || controller.isUnderLoad();
     }
 
-    private static TrimfanException createOverloadError() {
+    public static TrimfanException createOverloadError() {
         return new TrimfanException(Code.RESOURCE_EXHAUSTED, "the root is overloaded; retry later");
     }
 }

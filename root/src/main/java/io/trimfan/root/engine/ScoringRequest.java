@@ -86,8 +86,19 @@ final class ScoringRequest implements FanOut.Listener {
                     context.view().getCatalog());
             getWorker()
                     .scheduler()
-                    .execute(() -> getWorker().steps().addFirstStep(responseDueNanos, () -> runStep(this::start)));
+                    .execute(() -> getWorker()
+                            .steps()
+                            .addFirstStep(responseDueNanos, () -> runStep(this::start), this::refuseIfOverloaded));
         });
+    }
+
+    /** A request that is last in the queue of an overloaded root would expire there, too late for its client to try another root. */
+    private boolean refuseIfOverloaded() {
+        boolean isOverloaded = context.admission().isOverloaded();
+        if (isOverloaded) {
+            onError(RequestPermit.createOverloadError());
+        }
+        return isOverloaded;
     }
 
     private void start() {
@@ -135,6 +146,7 @@ final class ScoringRequest implements FanOut.Listener {
         long startNanos = getNanoTime();
         RequiredGroups groups = context.view().getRequiredGroups();
         if (responseDueNanos - startNanos <= 0) {
+            permit.markDropped();
             startFanOut(
                     FetchedRows.ofFailure(query.userId()),
                     FetchedRows.ofFailure(query.candidateIds()),
@@ -279,7 +291,10 @@ final class ScoringRequest implements FanOut.Listener {
     public void onResult(ScoreResult scoreResult) {
         long latencyNanos = getNanoTime() - permit.getAdmissionNanos();
         permit.recordOutputs(scoreResult.results());
-        recordMisses(scoreResult);
+        context.admission()
+                .recordOutcome(
+                        fetchError != null,
+                        Lists.transform(scoreResult.missingPartitions(), MissingPartition::partition));
         permit.finishScoring();
         context.metrics().recordResponse(scoreResult, latencyNanos, latencyNanos > timeoutNanos);
         result.complete(fetchError == null ? scoreResult : scoreResult.withFetchError(fetchError));
@@ -293,17 +308,9 @@ final class ScoringRequest implements FanOut.Listener {
         }
     }
 
-    private void recordMisses(ScoreResult scoreResult) {
-        if (fetchError != null) {
-            context.admission().getStoreQueue().recordMiss();
-        }
-        for (MissingPartition missing : scoreResult.missingPartitions()) {
-            context.admission().getPartitionQueue(missing.partition()).recordMiss();
-        }
-    }
-
     @Override
     public void onError(RuntimeException error) {
+        permit.markDropped();
         permit.finishScoring();
         result.completeExceptionally(error);
     }

@@ -284,7 +284,7 @@ class AdmissionControllerTest {
         assertThat(controller.isOverloaded()).isFalse();
     }
 
-    /** The delay does not grow, since other roots keep the queue full, and of ten frames one expires and one meets an idle thread. */
+    /** The delay does not grow, since other roots keep the queue full, and every tenth frame meets an idle thread. A quarter of the requests fail. */
     @ParameterizedTest
     @CsvSource({"75, 1000, true", "75, 200, false", "30, 5000, false"})
     void reportedQueueIsOverloadIfItIsLongAndLasts(int queueMillis, int durationMillis, boolean expectedOverload) {
@@ -293,10 +293,11 @@ class AdmissionControllerTest {
             var _ = controller.tryAdmit();
             long queueNanos = index % 10 == 0 ? 0 : MILLISECONDS.toNanos(queueMillis);
             partition.recordAnswer(CANDIDATE_COUNT, queueNanos, queueNanos, nowNanos);
-            if (index % 10 == 5) {
+            boolean hasExpiry = index % 4 == 1;
+            if (hasExpiry) {
                 partition.recordExpiry(CANDIDATE_COUNT, queueNanos, nowNanos);
-                partition.recordMiss();
             }
+            controller.recordOutcome(false, hasExpiry ? List.of("p0") : List.of());
         }
 
         assertThat(controller.isOverloaded()).isEqualTo(expectedOverload);
@@ -402,7 +403,7 @@ class AdmissionControllerTest {
                     break;
                 }
                 partition.recordExpiry(CANDIDATE_COUNT, latencyNanos, nowNanos);
-                partition.recordMiss();
+                controller.recordOutcome(false, List.of("p0"));
                 permit.release();
             }
         }

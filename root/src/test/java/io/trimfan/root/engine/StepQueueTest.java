@@ -56,10 +56,22 @@ class StepQueueTest {
     void queuedStepRunsOnceWhenItsResponseIsDue() {
         eventLoop.execute(() -> {
             addBurst();
-            steps.addFirstStep(nowNanos, () -> events.add("due"));
+            steps.addFirstStep(nowNanos, () -> events.add("due"), () -> false);
         });
 
         assertThat(takeEvents(BURST_SIZE + 1).indexOf("due")).isBetween(1, 2);
+        eventLoops.close();
+        assertThat(events).isEmpty();
+    }
+
+    @Test
+    void refusedStepNeverRuns() {
+        eventLoop.execute(() -> {
+            addBurst();
+            steps.addFirstStep(nowNanos, () -> events.add("step"), () -> events.add("refusal"));
+        });
+
+        assertThat(takeEvents(BURST_SIZE + 1)).containsOnly("burst", "refusal");
         eventLoops.close();
         assertThat(events).isEmpty();
     }
@@ -81,7 +93,7 @@ class StepQueueTest {
     }
 
     private void addRequest(String name) {
-        steps.addFirstStep(nowNanos + TIMEOUT_NANOS, () -> events.add(name));
+        steps.addFirstStep(nowNanos + TIMEOUT_NANOS, () -> events.add(name), () -> false);
     }
 
     private List<String> takeEvents(int count) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two clients ask for equally many candidates. One has rows of 16 KiB, whose frames take the root about 25 ms per request. */
 @ExtendWith(QuietLogs.class)
@@ -57,7 +56,6 @@ class MixedRowSizeTest {
     }
 
     @Test
-    @ExpectedToFail("Record 15: a request's cost counts candidates and not bytes, so overload refuses small rows too")
     void smallRowsAreCompleteBesideLargeOnesAboveTheCapacity() {
         Outcome outcome = offerLoad(100);
 
