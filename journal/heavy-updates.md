@@ -88,12 +88,13 @@ Two leaves with 3 million posts, 2,200 requests/s and three canaries of 368 MB, 
 That fixed pace failed the benchmark's check of the canaries' scoring time, on leaves with time to spare. It now follows the scorers' utilization, and reaches 8 s at 20%. The full size has 15 to 30%, by estimate.
 
 After a restart of all publishers, tables reload over 18 s. A reduced `publisher-faults.json` (1.2 million posts, 8 leaves, 300 requests/s) lost 0 responses during the reload, against 2 before, and none at the first kill in either version. Both lost about 200 when the index
-expired, within the outage. So it does not show whether the full workload passes.
+expired, within the outage. At 480 requests/s both failed: 97.7% complete outside the outage, against 96.1%, with 751 and 1,237 responses lost, all during the reload. One run each. So pacing is not enough when
+plain frames take most of the shared cores. The publishers' own load and the roots' index are not paced, and avoiding the reload would need the new publisher to recover the old ordinals. The full workload has not been run again.
 
 ## Starting
 
 At full size, leaves were ready after 49, 86 and 110 s (half, 90%, last). In four sampled logs, 9 to 13 s of warm-up preceded the load, which now overlaps it. On 6 shared cores that gained nothing. The loads ran at 85 to 150 MB/s of table, which fits a relay that receives and
-sends through one link of 250 MB/s. Two of the four then waited 10 s for roots that were still starting.
+sends through one link of 250 MB/s. At least two of the four then waited 10 s for roots that were still starting.
 
 The tracker moved loads 1,244 times. A model with the measured stolen shares, one noisy link for both directions and 20 seeds gave these means. The slowest leaf alone needs 43 s there.
 
