@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader keeps for the members that are behind, so that each needs at most one snapshot. journal/bugs/store-catch-up.md has
+ * What a leader keeps for the members that are behind, so that each needs at most one snapshot. journal/store-catch-up.md has
  * the reasons for the limits.
  *
  * @param maxPurgeIndex the last entry that no such member needs
