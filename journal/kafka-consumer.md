@@ -42,7 +42,7 @@ Both operations are new kinds of change, with [rule version 5](rule-versions.md#
 | Send the records to the roots' API | The roots would parse the stream beside their requests, and one bad row fails a whole call. Not built. |
 | Write to the store, with the API's JSON reader | Chosen. The store reports each row's outcome, so a bad row needs no search. |
 | Pause the partitions and repeat a failed batch from memory | It needs the batch's state across rebalances. Seeking back needs none. |
-| Decode the next batch while the store commits | Not built: decoding is a tenth of the CPU time, and more processes give the same overlap. |
+| Decode the next batch while the store commits | Rejected at first, because decoding is a tenth of the CPU time. [Built later](#the-rate). |
 
 A record is rejected only by a catalog that was read after it arrived. Otherwise the first records of a new feature would become dead letters.
 
@@ -59,3 +59,30 @@ a TTL and an event time, for a random one of a million candidates.
 
 The aim was 50,000 records/s per consumer, which these cores could not show: the voters took four fifths of them. By its CPU time, the consumer needs a third of a core for that rate.
 Each voter applies its log on one thread, at up to 20 µs per update, so one shard's limit is probably near that rate too.
+
+## The rate
+
+The guess that the consumer was not a limit was wrong in two ways. The workload is the same as above, with 5 million records in 8 partitions. CPU time is per thread, from `/proc`, over 25 s after a million records or more.
+The store has a single member, since three voters would use up the 2 cores. The runs alternated.
+
+| Catalog | Version | Records per second | The consumer's main thread | The store's apply thread |
+| --- | --- | --- | --- | --- |
+| 4 features | Before | 29,700, 16,700, 28,400 | 5.8 to 6.8 µs | 21.7 to 24.5 µs |
+| 4 features | After | 33,700, 29,200, 32,400 | 5.9 to 6.0 µs | 21.9 to 22.2 µs |
+| 1,004 features in 11 groups | Before | 21,100, 20,300, 19,500 | 20.5 to 22.9 µs | 20.7 to 22.1 µs |
+| 1,004 features in 11 groups | After | 34,800, 32,900, 35,200 | 6.9 to 7.4 µs | 20.1 to 21.2 µs |
+
+1. **Each record hashed and compared every feature of its scope,** to find the groups' cached layouts. That was 61% of the consumer's samples, and the first measurement's tiny catalog had hidden it.
+   The cache now compares groups by identity, and the consumer keeps its catalog object while the content is the same. This saves 14 µs per record with the wide catalog, and nothing with the small one.
+2. **Decoding and committing took turns,** so their times added up however many cores there were. The consumer now decodes a batch while the store commits the previous one. It still sends a batch only
+   once the previous one is applied, so a failure cannot reorder them. The small catalog shows this change alone: 13 and 14% more in two pairs of runs. The third pair's 16,700 is unexplained, and the machine was busy.
+
+**What stands in the way of 50,000.** A voter applies its log on one thread, at 20 to 22 µs per update, which allows 45,000 to 50,000 per second if that thread never waits. It was busy for about 70% of these runs.
+Two calls in flight could fill some of the rest, but the second could then apply although the first had failed. The consumer's main thread would allow 140,000 per second, so more shards should reach the aim. That is not measured.
+
+Of the apply thread's Java samples, the change rule has 27%, the write to RocksDB and the row cache 30%, and reads 12%. RocksDB's native code is about a quarter of the thread.
+A renewal moves the entity's key in the expiry index, so each update writes three keys.
+
+**Visibility.** With three voters, the wide catalog and 10,000 records per second, one run of 60 samples had 1.06 s at the median and 4.1 s at most, which misses the aim of 3 s.
+The cause of that sample is unknown. The voters alone need half of the 2 cores at this rate. Two attempts to compare the versions gave no figure for either: the first timed out, and the second had
+fewer than 4 samples, at a load average of 60 to 70 on the 32-core machine. This needs a run with a core for each process.

@@ -2,6 +2,7 @@ package io.trimfan.kafka;
 
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,10 @@ final class CatalogCache implements AutoCloseable {
 
     private synchronized Snapshot updateSnapshot() {
         Snapshot latest = readSnapshot();
+        // The layouts of groups are cached by identity.
+        if (Arrays.equals(latest.catalog.toJson(), snapshot.catalog.toJson())) {
+            latest = new Snapshot(snapshot.catalog, latest.nanos);
+        }
         snapshot = latest;
         return latest;
     }

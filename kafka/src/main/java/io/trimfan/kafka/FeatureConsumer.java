@@ -1,6 +1,7 @@
 package io.trimfan.kafka;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
@@ -28,12 +29,14 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One member of a consumer group. It commits an offset only after the store, or else the dead-letter topic, has acknowledged every
  * earlier record. After a failure it seeks back, so it keeps polling and stays in the group however long the failure lasts.
+ * While the store commits one batch, it polls and decodes the next, which it sends only once the first is applied.
  */
 final class FeatureConsumer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeatureConsumer.class);
@@ -55,6 +58,14 @@ final class FeatureConsumer implements AutoCloseable {
     /** The offsets after the records that have been acknowledged, but not committed. */
     private final Map<TopicPartition, OffsetAndMetadata> uncommittedOffsets = new HashMap<>();
 
+    private record Batch(ConsumerRecords<byte[], byte[]> records, RecordWriter.PendingRecords write) {}
+
+    /** The batch that has been sent to the store, until its outcome is known. */
+    private @Nullable Batch pendingBatch;
+
+    /** The records of a batch that has failed, until their partitions are rewound. */
+    private ConsumerRecords<byte[], byte[]> failedRecords = ConsumerRecords.empty();
+
     private volatile boolean isReady;
 
     FeatureConsumer(KafkaOptions options, RecordWriter writer, MeterRegistry meters) {
@@ -75,14 +86,15 @@ final class FeatureConsumer implements AutoCloseable {
         consumer.subscribe(options.topics(), new RebalanceListener());
         isReady = true;
         while (stopSignal.getCount() > 0) {
-            ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-            boolean isApplied = tryApplyRecords(records);
+            boolean hasSucceeded = trySubmitRecords(consumer.poll(POLL_TIMEOUT));
             commitOffsets();
             updateLag();
-            if (!isApplied) {
+            if (!hasSucceeded) {
                 var _ = Uninterruptibles.awaitUninterruptibly(stopSignal, RETRY_DELAY);
             }
         }
+        settlePendingBatch();
+        commitOffsets();
     }
 
     private void checkTopic(String topic) {
@@ -91,9 +103,36 @@ final class FeatureConsumer implements AutoCloseable {
         }
     }
 
-    private boolean tryApplyRecords(ConsumerRecords<byte[], byte[]> records) {
+    /** Finishes the pending batch, and makes {@code records} the next. A failure rewinds to the first record that is not applied. */
+    private boolean trySubmitRecords(ConsumerRecords<byte[], byte[]> records) {
         try {
-            Map<ConsumerRecord<byte[], byte[]>, String> rejections = writer.writeRecords(records);
+            RecordWriter.PendingRecords write = writer.submitRecords(records, this::finishPendingBatch);
+            if (records.isEmpty()) {
+                // A poll also passes the markers of transactions.
+                uncommittedOffsets.putAll(records.nextOffsets());
+            } else {
+                pendingBatch = new Batch(records, write);
+            }
+            return true;
+        } catch (TrimfanException | KafkaException e) {
+            // In this order, so that the earlier offsets win. A failure to decode has left the batch pending.
+            rewindPartitions(records);
+            settlePendingBatch();
+            isReady = false;
+            failureCounter.increment();
+            LOG.warn("Cannot apply the records, and will repeat them: {}", describeFailure(e));
+            return false;
+        }
+    }
+
+    private void finishPendingBatch() {
+        if (pendingBatch == null) {
+            return;
+        }
+        Batch batch = pendingBatch;
+        pendingBatch = null;
+        try {
+            Map<ConsumerRecord<byte[], byte[]>, String> rejections = batch.write.awaitRejections();
             deadLetters.sendRecords(rejections);
             if (!rejections.isEmpty() && warningLimiter.tryAcquire()) {
                 LOG.warn(
@@ -102,19 +141,30 @@ final class FeatureConsumer implements AutoCloseable {
                         options.deadLetterTopic(),
                         rejections.values().iterator().next());
             }
-            uncommittedOffsets.putAll(records.nextOffsets());
-            recordCounter.increment(records.count());
+            uncommittedOffsets.putAll(batch.records.nextOffsets());
+            recordCounter.increment(batch.records.count());
             deadLetterCounter.increment(rejections.size());
-            isReady |= !records.isEmpty();
-            return true;
+            isReady = true;
         } catch (TrimfanException | KafkaException e) {
-            isReady = false;
-            failureCounter.increment();
-            LOG.warn("Cannot apply {} records, and will repeat them: {}", records.count(), describeFailure(e));
-            records.partitions()
-                    .forEach(partition -> consumer.seek(
-                            partition, records.records(partition).getFirst().offset()));
-            return false;
+            failedRecords = batch.records;
+            throw e;
+        }
+    }
+
+    /** Finishes the pending batch, or else rewinds to it. */
+    private void settlePendingBatch() {
+        try {
+            finishPendingBatch();
+        } catch (TrimfanException | KafkaException e) {
+            LOG.warn("Cannot apply the last batch, so its offsets stay uncommitted: {}", describeFailure(e));
+        }
+        rewindPartitions(failedRecords);
+        failedRecords = ConsumerRecords.empty();
+    }
+
+    private void rewindPartitions(ConsumerRecords<byte[], byte[]> records) {
+        for (TopicPartition partition : Sets.intersection(records.partitions(), consumer.assignment())) {
+            consumer.seek(partition, records.records(partition).getFirst().offset());
         }
     }
 
@@ -137,7 +187,13 @@ final class FeatureConsumer implements AutoCloseable {
             consumer.currentLag(partition)
                     .ifPresent(lag -> rows.add(MultiGauge.Row.of(
                             Tags.of("topic", partition.topic(), "partition", Integer.toString(partition.partition())),
-                            lag)));
+                            lag
+                                    + (pendingBatch == null
+                                            ? 0
+                                            : pendingBatch
+                                                    .records
+                                                    .records(partition)
+                                                    .size()))));
         }
         lagGauge.register(rows, /* overwrite= */ true);
     }
@@ -172,12 +228,14 @@ final class FeatureConsumer implements AutoCloseable {
 
         @Override
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            settlePendingBatch();
             commitOffsets();
             onPartitionsLost(partitions);
         }
 
         @Override
         public void onPartitionsLost(Collection<TopicPartition> partitions) {
+            settlePendingBatch();
             partitions.forEach(uncommittedOffsets::remove);
         }
     }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Decodes records, and applies their changes to the store in order. One thread uses it. */
@@ -48,11 +49,11 @@ final class RecordWriter {
     }
 
     /**
-     * Returns once the store has acknowledged every change that can apply, with the reason for each record that has one that cannot.
+     * Decodes {@code records} and sends their changes. If this throws because the store or the registry fails, any of them may have applied.
      *
-     * @throws TrimfanException if the store or the registry fails. Any of the changes may then have applied.
+     * @param barrier runs before each call to the store, and returns once all earlier records are applied. So their commit overlaps the decoding.
      */
-    Map<ConsumerRecord<byte[], byte[]>, String> writeRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
+    PendingRecords submitRecords(Iterable<ConsumerRecord<byte[], byte[]>> records, Runnable barrier) {
         long startNanos = System.nanoTime();
         Map<ConsumerRecord<byte[], byte[]>, String> rejections = new LinkedHashMap<>();
         Map<Scope, StoreCall> callsByScope = new EnumMap<>(Scope.class);
@@ -60,14 +61,39 @@ final class RecordWriter {
             switch (decodeWithCurrentCatalog(record, startNanos)) {
                 case Rejected(String reason) -> rejections.put(record, reason);
                 case Decoded(EventBatch batch) -> {
-                    StoreCall call =
-                            callsByScope.computeIfAbsent(batch.scope(), scope -> new StoreCall(scope, rejections));
-                    batch.events().forEach(event -> call.addEvent(record, event));
+                    for (EntityEvent event : batch.events()) {
+                        StoreCall call = callsByScope.computeIfAbsent(batch.scope(), StoreCall::new);
+                        call.addEvent(record, event);
+                        // Records can be thousands of times larger once decoded.
+                        if (call.isFull()) {
+                            barrier.run();
+                            call.submitEvents().awaitOutcomes(rejections);
+                            callsByScope.remove(batch.scope());
+                        }
+                    }
                 }
             }
         }
-        callsByScope.values().forEach(StoreCall::commitEvents);
-        return rejections;
+        barrier.run();
+        List<SubmittedCall> calls =
+                callsByScope.values().stream().map(StoreCall::submitEvents).toList();
+        return () -> {
+            // After a failure, no call may still be in progress when the records are repeated.
+            calls.forEach(
+                    call -> call.futureOutcomes.exceptionally(_ -> List.of()).join());
+            calls.forEach(call -> call.awaitOutcomes(rejections));
+            return rejections;
+        };
+    }
+
+    /** Records whose changes the store has been sent. */
+    interface PendingRecords {
+        /**
+         * Returns once the store has acknowledged every change that can apply, with the reason for each record that has one that cannot.
+         *
+         * @throws TrimfanException if the store fails. Any of the changes may then have applied.
+         */
+        Map<ConsumerRecord<byte[], byte[]>, String> awaitRejections();
     }
 
     private sealed interface Decoding {}
@@ -103,31 +129,47 @@ final class RecordWriter {
     /** The events of one scope that have not been sent yet. */
     private final class StoreCall {
         private final Scope scope;
-        private final Map<ConsumerRecord<byte[], byte[]>, String> rejections;
         private final List<ConsumerRecord<byte[], byte[]>> sources = new ArrayList<>();
         private final List<EntityEvent> events = new ArrayList<>();
         private long byteCount;
 
-        StoreCall(Scope scope, Map<ConsumerRecord<byte[], byte[]>, String> rejections) {
+        StoreCall(Scope scope) {
             this.scope = scope;
-            this.rejections = rejections;
         }
 
         void addEvent(ConsumerRecord<byte[], byte[]> source, EntityEvent event) {
             sources.add(source);
             events.add(event);
             byteCount += event.getByteCount();
-            if (events.size() == MAX_CALL_EVENT_COUNT || byteCount >= MAX_CALL_BYTES) {
-                commitEvents();
-            }
         }
 
-        void commitEvents() {
-            if (events.isEmpty()) {
-                return;
-            }
-            PendingWrite write = store.submitRows(scope, List.copyOf(events));
-            List<ChangeOutcome> outcomes = StoreFutures.awaitResult(write.uncheckedOutcomes());
+        boolean isFull() {
+            return events.size() == MAX_CALL_EVENT_COUNT || byteCount >= MAX_CALL_BYTES;
+        }
+
+        SubmittedCall submitEvents() {
+            return new SubmittedCall(this);
+        }
+    }
+
+    private final class SubmittedCall {
+        private final Scope scope;
+        private final List<ConsumerRecord<byte[], byte[]>> sources;
+        // The events themselves would survive the garbage collections during the next decoding.
+        private final long[] ids;
+        private final PendingWrite write;
+        private final CompletableFuture<List<ChangeOutcome>> futureOutcomes;
+
+        SubmittedCall(StoreCall call) {
+            scope = call.scope;
+            sources = call.sources;
+            ids = call.events.stream().mapToLong(EntityEvent::id).toArray();
+            write = store.submitRows(scope, call.events);
+            futureOutcomes = write.uncheckedOutcomes();
+        }
+
+        void awaitOutcomes(Map<ConsumerRecord<byte[], byte[]>, String> rejections) {
+            List<ChangeOutcome> outcomes = StoreFutures.awaitResult(futureOutcomes);
             if (outcomes.contains(ChangeOutcome.OLD_RULE_VERSION)) {
                 // This throws, with the advice to upgrade.
                 var _ = StoreFutures.awaitResult(write.results());
@@ -141,15 +183,12 @@ final class RecordWriter {
                             "%s id=%d is unchanged, because %s; the record's other rows may have applied"
                                     .formatted(
                                             scope,
-                                            events.get(index).id(),
+                                            ids[index],
                                             outcome == ChangeOutcome.TOO_LARGE
                                                     ? "it would exceed a size limit"
                                                     : "its stored row is malformed"));
                 }
             }
-            sources.clear();
-            events.clear();
-            byteCount = 0;
         }
     }
 }

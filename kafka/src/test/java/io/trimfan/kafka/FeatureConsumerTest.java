@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
+import io.trimfan.store.EntityEvent;
 import io.trimfan.store.FeatureStore;
+import io.trimfan.store.PendingWrite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,11 +22,17 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -163,6 +172,48 @@ final class FeatureConsumerTest {
     }
 
     @Test
+    void batchThatFailsWhileTheNextIsDecodedIsRepeatedFirst() {
+        int recordCount = 450;
+        String write = "{\"operation\":\"write\",\"scope\":\"user\",\"rows\":[{\"id\":%d,\"history\":[]}]}";
+        broker.sendRecords(
+                topic,
+                1,
+                IntStream.range(0, recordCount).mapToObj(write::formatted).toList());
+        List<Long> writtenIds = new CopyOnWriteArrayList<>();
+        AtomicInteger callCount = new AtomicInteger();
+
+        startConsumer(interceptWrites((scope, events) -> {
+            if (callCount.incrementAndGet() % 3 == 2) {
+                return createFailedWrite();
+            }
+            events.forEach(event -> writtenIds.add(event.id()));
+            return store.submitRows(scope, events);
+        }));
+
+        broker.awaitCommittedCount(topic, recordCount);
+        assertThat(writtenIds)
+                .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+        assertThat(countEvents("failures")).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void batchBeforeOneThatWaitsForTheRegistryIsCommitted() throws Exception {
+        List<String> records = new ArrayList<>(Collections.nCopies(100, formatUpdate(1, "likes", 5, nowMillis)));
+        records.add(formatUpdate(1, "views", 5, nowMillis));
+        // One fetch returns them all, and a poll the first 100.
+        broker.sendRecords(topic, 1, records);
+
+        startConsumer(interceptWrites((scope, events) -> {
+            isRegistryDown = true;
+            return store.submitRows(scope, events);
+        }));
+
+        await().atMost(TestBroker.TIMEOUT).until(() -> countEvents("failures") >= 2);
+        assertThat(broker.fetchCommittedCount(topic)).isEqualTo(100);
+        assertThat(countEvents("records")).isEqualTo(100);
+    }
+
+    @Test
     void recordWithAnUnknownFeatureWaitsForTheRegistry() throws Exception {
         startConsumer();
         isRegistryDown = true;
@@ -200,13 +251,17 @@ final class FeatureConsumerTest {
     }
 
     private void startConsumer() {
+        startConsumer(store);
+    }
+
+    private void startConsumer(FeatureStore target) {
         CatalogCache catalogs = new CatalogCache(this::readCatalog);
         Properties properties = broker.createProperties();
         properties.setProperty("heartbeat.interval.ms", "200");
         properties.setProperty("max.poll.records", "100");
         FeatureConsumer consumer = new FeatureConsumer(
                 new KafkaOptions(properties, topic, List.of(topic), deadLetterTopic),
-                new RecordWriter(store, catalogs, meters),
+                new RecordWriter(target, catalogs, meters),
                 meters);
         CompletableFuture<?> run = CompletableFuture.runAsync(
                 () -> {
@@ -220,6 +275,20 @@ final class FeatureConsumerTest {
             consumer.requestStop();
             run.join();
         });
+    }
+
+    private static FeatureStore interceptWrites(BiFunction<Scope, List<EntityEvent>, PendingWrite> interceptor) {
+        return Reflection.newProxy(FeatureStore.class, (_, method, arguments) -> {
+            assertThat(method.getName()).isEqualTo("submitRows");
+            List<EntityEvent> events = ((List<?>) arguments[1])
+                    .stream().map(EntityEvent.class::cast).toList();
+            return interceptor.apply((Scope) arguments[0], events);
+        });
+    }
+
+    private static PendingWrite createFailedWrite() {
+        TrimfanException failure = new TrimfanException(TrimfanException.Code.UNAVAILABLE, "the store is down");
+        return new PendingWrite(1, CompletableFuture.failedFuture(failure), CompletableFuture.failedFuture(failure));
     }
 
     private Catalog readCatalog() {

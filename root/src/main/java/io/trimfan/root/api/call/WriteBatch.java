@@ -2,8 +2,9 @@ package io.trimfan.root.api.call;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.trimfan.core.LruCache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.catalog.Catalog;
@@ -43,9 +44,13 @@ public final class WriteBatch {
         }
     }
 
-    // Deriving the layout of a wide group costs more than packing a small batch.
-    @GuardedBy("WriteBatch.class")
-    private static final LruCache<FeatureGroup, GroupLayout> LAYOUTS = new LruCache<>(256, GroupLayout::of);
+    // Deriving the layout of a wide group costs more than packing a small batch, and so does hashing the group. Weak
+    // keys are compared by identity.
+    private static final LoadingCache<FeatureGroup, GroupLayout> LAYOUTS = CacheBuilder.newBuilder()
+            .weakKeys()
+            .concurrencyLevel(1)
+            .maximumSize(256)
+            .build(CacheLoader.from(GroupLayout::of));
 
     private final Catalog catalog;
     private final Options options;
@@ -89,17 +94,13 @@ public final class WriteBatch {
                 ? catalog.getGroups(scope)
                 : catalog.selectGroups(scope, groupNames);
         hasSeveralImplicitGroups = groupNames.isEmpty() && groups.size() > 1;
-        layouts = groups.stream().map(WriteBatch::getLayout).toList();
+        layouts = groups.stream().map(LAYOUTS::getUnchecked).toList();
         ttlSecondsByGroup = catalog.resolveTtls(groups, ttlSeconds);
         ttlSource = ttlSeconds == null ? TtlSource.CATALOG : TtlSource.REQUEST;
         hasDefaultTtl = setsExpiry && ttlSeconds == null && !ttlSecondsByGroup.isEmpty();
         if (mode == Mode.REPLACE) {
             layouts.forEach(layout -> writers.add(new GroupWriter(layout, catalog.getRetiredNames())));
         }
-    }
-
-    private static synchronized GroupLayout getLayout(FeatureGroup group) {
-        return LAYOUTS.getValue(group);
     }
 
     /** Whether the request names no group and selects several, which includes any that its sender does not know. */
