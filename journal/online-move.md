@@ -38,16 +38,17 @@ rule of 4.5 s: its source does not know of the switch.
 
 ## Runs
 
-All processes shared 3 cores of a busy machine. Each line of the check is one run of `bin/check-store --move-from KIND` on the first version, and none failed. Its deadline is 1 s, and its JVMs have only the first compiler.
+All processes shared 3 cores of a busy machine. Each line of the check is one run of `bin/check-store --move-from KIND` on the first version, or the final one where it says so, and none failed. Its deadline is 1 s, and its JVMs have only the first compiler.
 
 | First source | Acknowledged changes | Scores | Gap in the writes: no fault | Killed in the pause | Killed after the decision | Both leaders killed | Oldest superseded row |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | Replicated | 70,061 | 1.25 M | 0.4 s | 1.2 to 1.3 s | 0.2 to 0.5 s | 1.1 s | 1.25 s |
 | Valkey | 79,407 | 1.44 M | 0.3 s | 1.2 to 1.3 s | 0.2 to 0.6 s | 1.5 s | 1.30 s |
 | SQLite | 68,593 | 1.23 M | 0.3 s | 1.2 to 1.4 s | 0.2 to 0.5 s | 1.8 s | 1.70 s |
+| Replicated, final | 75,838 | 1.43 M | 0.5 s | 1.3 to 1.4 s | 0.2 to 0.5 s | 1.5 s | 1.40 s |
 
 A move does not excuse the bound of 2 s on a superseded row, as other faults do. The publisher did not compare its table with the store in the three switches of each run that check it.
-The slowest request took 286 ms, and 240 ms in the moves without a fault, whose copy had no rate limit.
+The slowest request took 424 ms, in a move without a fault, whose copy had no rate limit and shared the cores. So these runs do not show that a move keeps the deadline of 120 ms.
 
 A `features load` of 10,000 rows per second ran through a move of 100,000 small rows. The pause was 66 ms, and the load ended on time without an error.
 
