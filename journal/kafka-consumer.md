@@ -84,5 +84,5 @@ Of the apply thread's Java samples, the change rule has 27%, the write to RocksD
 A renewal moves the entity's key in the expiry index, so each update writes three keys.
 
 **Visibility.** With three voters, the wide catalog and 10,000 records per second, one run of 60 samples had 1.06 s at the median and 4.1 s at most, which misses the aim of 3 s.
-The cause of that sample is unknown. The voters alone need half of the 2 cores at this rate. Two attempts to compare the versions gave no figure for either: the first timed out, and the second had
-fewer than 4 samples, at a load average of 60 to 70 on the 32-core machine. This needs a run with a core for each process.
+That run started to sample after 70 s. Attempts with 45 s gave no usable figure for either version, and the lag showed why: on 2 cores, the cold JVMs took 2,000 to 2,500 records per second at first, fell 190,000 behind,
+and had not caught up after 100 s. Values then took up to 29 s. So the 4.1 s may be the end of such a backlog. This needs a run with a core for each process.
