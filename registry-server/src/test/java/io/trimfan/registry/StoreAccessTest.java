@@ -160,6 +160,19 @@ class StoreAccessTest {
     }
 
     @Test
+    void copyAtTheAddressOfAMovedStoreDoesNotLeadToThatMovesTarget() {
+        admin.recordFinishedMove("first", "second", "trimfan://second", List.of(1L));
+        admin.recordFinishedMove("second", "third", "trimfan://third", List.of(2L));
+        admin.recordCopy("third", "first");
+
+        StoreIdentity copy = client.watchStoreIdentity(() -> "first");
+        waitForAccess(copy, READ_ONLY);
+
+        assertThat(copy.getRoute().lastMove())
+                .isEqualTo(new StoreMove(List.of("second"), "third", "trimfan://third", true, List.of(2L)));
+    }
+
+    @Test
     void newStoreIsRefusedBesideARecordedOne() {
         assertThat(admin.recordNewStore("first")).isTrue();
         assertThat(admin.recordNewStore("first")).isTrue();

@@ -17,6 +17,15 @@ public record StoreMove(
         return MoveMark.computeMoveId(sourceIds.getLast(), targetId);
     }
 
+    public StoreMove withoutSource(String storeId) {
+        return new StoreMove(
+                sourceIds.stream().filter(id -> !id.equals(storeId)).toList(),
+                targetId,
+                targetUri,
+                verified,
+                targetIndexes);
+    }
+
     public boolean includesStore(String storeId) {
         return targetId.equals(storeId) || sourceIds.contains(storeId);
     }

@@ -30,8 +30,10 @@ public record StoreRecord(
         return new StoreRecord(storeId, copyId, lastMove, move);
     }
 
+    /** A copy at the address of a store that has moved has that store's ID, but its nodes must not leave it. */
     public StoreRoute toRoute() {
-        return new StoreRoute(lastMove, pendingMove);
+        return new StoreRoute(
+                lastMove == null || copyId == null ? lastMove : lastMove.withoutSource(copyId), pendingMove);
     }
 
     public StoreAccess selectAccess(String openedStoreId) {
