@@ -4,6 +4,7 @@ import static io.trimfan.store.backend.StoreFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -188,6 +189,53 @@ class OnlineMoveTest {
             assertThatThrownBy(() -> submitEvents(target, createWrite(1, COUNT, 3)))
                     .hasMessageContaining("unfinished");
         }
+    }
+
+    @Test
+    void moveThatIsAbandonedDuringItsCopyDoesNotOpenItsTarget() throws IOException {
+        String targetUri = startStore("target", 1);
+        TestMove move = createMove(startSource("sqlite"), targetUri);
+        FeatureStore store = move.startNode().store;
+        var _ = writeAll(store, 1).join();
+
+        assertThatThrownBy(() -> move.runMove(step -> {
+                    if (step == Step.COPIED) {
+                        move.abandonMove();
+                    }
+                }))
+                .hasMessageContaining("taken over or abandoned");
+
+        var _ = writeAll(store, 2).join();
+        try (FeatureStore target = FeatureStore.open(targetUri)) {
+            assertThatThrownBy(() -> fetchRevisions(target, listIds())).hasMessageContaining("unfinished");
+        }
+        assertThat(move.hasPendingMove()).isFalse();
+    }
+
+    @Test
+    void nodeThatSwitchesToAStoppedTargetFollowsTheNextMove() throws IOException {
+        TestStore firstTarget = new TestStore(directory.resolve("first"), 1);
+        closer.register(firstTarget::close);
+        firstTarget.startAll();
+        TestMove firstMove = createMove(startSource("sqlite"), firstTarget.getUri());
+        TestMove.Node node = firstMove.startNode();
+        long[] revisions = writeAll(node.store, 1).join();
+        firstMove.runMove(step -> {
+            if (step == Step.DRAINED) {
+                node.disconnectFromRegistry();
+            }
+        });
+        TestMove secondMove = createMove(firstTarget.getUri(), startStore("second", 1));
+        secondMove.runMove(_ -> {});
+        firstTarget.stopNodes(1);
+
+        // The source's refusal leads the node to the only target that it knows.
+        var _ = node.store.fetchRows(Scope.CANDIDATE, listIds());
+        await().atMost(TestStore.TIMEOUT).until(node.store::fetchStoreId, firstMove.getTargetId()::equals);
+        node.readRouteAfter(secondMove);
+
+        await().atMost(TestStore.TIMEOUT).until(node.store::fetchStoreId, secondMove.getTargetId()::equals);
+        assertThat(fetchRevisions(node.store, listIds())).isEqualTo(revisions);
     }
 
     @Test

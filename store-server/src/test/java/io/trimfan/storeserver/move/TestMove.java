@@ -56,6 +56,16 @@ final class TestMove implements MoveCoordinator {
             lastReadRoute = route;
         }
 
+        /** Gives this node the registry's record as of the end of {@code laterMove}, whose source was this move's target. */
+        void readRouteAfter(TestMove laterMove) {
+            StoreMove move = Objects.requireNonNull(laterMove.route.lastMove());
+            lastReadRoute = new StoreRoute(
+                    new StoreMove(
+                            List.of(sourceId, targetId), move.targetId(), move.targetUri(), true, move.targetIndexes()),
+                    null);
+            routeListener.run();
+        }
+
         @Override
         public StoreAccess getAccess() {
             return StoreAccess.READ_WRITE;
@@ -79,6 +89,10 @@ final class TestMove implements MoveCoordinator {
 
     void stopNodes() {
         nodes.forEach(node -> node.store.close());
+    }
+
+    boolean hasPendingMove() {
+        return route.pendingMove() != null;
     }
 
     String getTargetId() {

@@ -119,6 +119,11 @@ final class MoveMarks {
         return marks;
     }
 
+    /** Throws if the move has been abandoned or taken over. An abandonment leaves this command the owner of the target. */
+    void checkSourceOwned() {
+        checkOwned(SourceFollower.retryOperation(() -> readMarks(source)));
+    }
+
     private void checkOwned(List<MoveMark> marks) {
         if (marks.stream().anyMatch(mark -> mark.ownerId() != owned.ownerId() || mark.phase() == Phase.ACTIVE)) {
             throw createTakeoverFailure();

@@ -158,6 +158,7 @@ public final class OnlineMove {
                     follower.compareEntities(source, createProgressListener("Verifying the source's entities", copier))
                             + follower.compareEntities(
                                     target, createProgressListener("Verifying the target's entities", copier));
+            marks.checkSourceOwned();
             if (differenceCount == 0) {
                 break;
             }
@@ -182,6 +183,7 @@ public final class OnlineMove {
         return listedCount -> {
             if (sinceReport.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
                 sinceReport.reset().start();
+                marks.checkSourceOwned();
                 coordinator.reportProgress(
                         "%s: %d compared, %d copied in all.".formatted(activity, listedCount, copier.getCopiedCount()));
             }

@@ -104,7 +104,8 @@ final class SourceFollower implements AutoCloseable {
         return stopwatch.elapsed();
     }
 
-    private static <T> T retryOperation(Supplier<T> operation) {
+    /** Repeats {@code operation} after a transient failure, for at most {@link #RETRY_TIMEOUT}. */
+    static <T> T retryOperation(Supplier<T> operation) {
         long startNanos = System.nanoTime();
         while (true) {
             try {

@@ -280,15 +280,17 @@ final class StoreSwitcher implements AutoCloseable {
         Writes calls = requireNonNull(writes);
         calls.writer.switchWriter(target.createWriter(calls.layouts), target.getShardCount());
         if (mark != null) {
-            awaitActivation(source.getMoveAccess(), target.getMoveAccess(), mark);
+            awaitActivation(source.getMoveAccess(), target, mark);
         }
         closeStore(source);
     }
 
     /** Ends the move in place of a command that has stopped after the decision. */
-    private void awaitActivation(MoveAccess source, MoveAccess target, MoveMark mark) throws InterruptedException {
+    private void awaitActivation(MoveAccess source, StoreBackend targetStore, MoveMark mark)
+            throws InterruptedException {
+        MoveAccess target = targetStore.getMoveAccess();
         Thread.sleep(ACTIVATION_TIMEOUT);
-        for (boolean isFailing = false; ; isFailing = true) {
+        for (boolean isFailing = false; !isMoveRecorded(targetStore); isFailing = true) {
             try {
                 if (IntStream.range(0, target.getShardCount())
                         .anyMatch(shard -> target.readMark(shard).isUnfinishedTarget())) {
@@ -303,6 +305,12 @@ final class StoreSwitcher implements AutoCloseable {
                 Thread.sleep(RETRY_DELAY);
             }
         }
+    }
+
+    /** Whether the registry records the end of the move to {@code target}, which a later move may have left stopped. */
+    private boolean isMoveRecorded(StoreBackend target) {
+        StoreMove lastMove = identity.getRoute().lastMove();
+        return lastMove != null && lastMove.includesStore(target.fetchStoreId());
     }
 
     private void closeStore(StoreBackend store) {
