@@ -31,6 +31,9 @@ public final class QueueMonitor {
     /** A frame's user features and fixed work cost about as much as this many candidates. */
     private static final int FRAME_COST = 64;
 
+    /** A leaf that reports this much has a queue. One that is preempted between frames reports far less than its real wait. */
+    private static final long MIN_REPORTED_NANOS = MILLISECONDS.toNanos(2);
+
     private static final double SAMPLE_WEIGHT = 0.25;
 
     /** The answers of one interval. */
@@ -126,7 +129,7 @@ public final class QueueMonitor {
         interval.hasExpiry = true;
         // A leaf with a queue drops a frame at no cost. Otherwise the frame has waited for the link, and used its
         // capacity.
-        boolean hasUsedLink = peakReportedNanos < AdmissionController.TARGET_SHARE * controller.getTimeoutNanos();
+        boolean hasUsedLink = peakReportedNanos < MIN_REPORTED_NANOS;
         interval.servedCost += hasUsedLink ? computeCost(candidateCount) : 0;
         recordDelay(delayNanos, hasUsedLink ? 0 : delayNanos, nowNanos);
     }
