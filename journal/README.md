@@ -56,6 +56,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [The pool of leaves](leaf-pool.md)
 - [Keeping the byte bound by construction](byte-bound.md)
 - [Admission by queueing delay](admission.md)
+- [Overload keeps its goodput](overload-goodput.md)
 
 ## The root
 

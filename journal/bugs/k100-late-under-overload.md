@@ -55,3 +55,7 @@ At most 41 of those were due to the driver's late sending. The margin was droppe
 - In a root's first burst, on one core, C2's threads took 60% of the core and the API thread got 23%, so refusals were a second late. Lowering C2's priority shortened that, but left 2,548 of 5,946 late.
 - In later bursts, most late outcomes are in the first second, when the root admits several times its capacity before it detects the overload.
 - A busy connection's latest data is always new, so its requests' wait is not seen. `SlowClientTest.timeInTheSocketCountsAlthoughAnotherRequestHasJustArrived` is expected to fail.
+
+## With a bound on the backlog
+
+[The present admission](../overload-goodput.md) has no detection period for the root's threads, so a warm root's bursts pass the check. A root's first burst on one core still fails it.

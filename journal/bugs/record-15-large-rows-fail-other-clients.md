@@ -23,3 +23,6 @@ expected to fail. A fix must move the refusal from a request's headers to after 
 
 **Cost.** On such a root, a connection's first request can take one more read of the store. Beside large requests, small ones can overload
 the link for up to 1 s before they are refused.
+
+**Fixed later, in the simulation.** While requests wait for the root's threads, one whose fetched rows have 16 times the bytes of a small request is refused, before its frames are built. Both cases of `MixedRowSizeTest` pass.
+The run on real processes was not repeated, and the fetch of such rows still costs the root its time.

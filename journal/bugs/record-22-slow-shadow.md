@@ -27,3 +27,5 @@ was rejected, since only a garbage collection frees its native memory.
 **Still open.** A request with a much shorter deadline than the shadow's can miss it. `ShadowScenarioTest.callsBehindASlowShadowWithALongDeadlineAreComplete` passes
 with deadlines of 1 s. The test beside it gives half of the requests 120 ms, and is expected to fail. Limiting a shadow by the shortest recent deadline was not tried: a few
 calls with a very short deadline would then fail a healthy canary.
+
+**Fixed later.** A leaf follows the tenth percentile of its users' timeouts, and limits a shadow by that too, so rare short deadlines do not count. That test now passes.
