@@ -46,6 +46,9 @@ The load after each burst was complete again within a second. The machine's spee
 - **At a partition, the check of lateness still fails.** Until the limit begins, responses end at their deadline's margin of 15 ms, and a root and a driver with one core each lose more than that. In the last run, 70% of the late ones were the driver's.
 - The last fix: two leaves that preempt each other report short queue times, so their expired frames counted as a link's throughput, and one limit took 4 s to settle.
 
+One run had the `steal` event of `slow-machines.json`, with 3 roots and 2 x 3 leaves that shared the 5 cores, at 450 requests/s for 40 s. Its first second had 12 refusals and 63 other failures,
+after a stall of about 200 ms that was not traced. The other 39 s had none. Bursts on shared cores, and `overload.json` itself, were not run again.
+
 Simulated, as a percentage of the bottleneck's capacity. The first rows cover a burst of 10 s from its first request. None had a late response. They precede the last changes, after which the same tests still require 90%.
 
 | Bottleneck | Twice the capacity | Five times |
