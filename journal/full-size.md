@@ -57,3 +57,52 @@ The hosts took more than [on the quarter](quarter-with-batches.md), and more the
 | The report blamed the first partition for slow roots. | A response that missed every partition named the first one. It now names any. |
 
 A wrong guess: that the registry or the publishers would fail first with 350 nodes. Both were about 80% idle.
+
+## Second cluster
+
+Commit a40c99bb, with the new [choice of replicas](replica-cost.md), [of roots](slow-roots.md), [admission](overload-goodput.md) and batches, and the [pool](leaf-pool.md). The layout was the same, with 211 leaves: 2,047 cores. Some machines lacked AVX-512.
+**The hosts took half as much as in the first cluster, so the two do not isolate the changes.** The roofline did not run here, for lack of machine time. No score was wrong among 168 billion, no row was older than 1.77 s,
+no leaf received over 0.125 of its required bytes, and every canary scored and converged. **No run passed, each for completeness alone.** One run each, in this order:
+
+| run | complete | p50 / p99, ms | requests per batch | machine CPU per request, ms |
+| --- | ---: | ---: | ---: | ---: |
+| From cold, no rollouts: 12 s at 15,000/s | 99.96% | 36 / 84 | | |
+| ... 14 s at 22,500/s | 99.71% | 38 / 91 | | |
+| ... 20 s at 30,000/s; without its first 2 s | 94.9%; 99.76% | 44 / 94 | | |
+| ... 12 s at 10,000/s | 99.999% | 23 / 55 | 2.7 over all four | 31.1 over all four |
+| **66 s at 30,000/s, 14 rollouts** | **91.3%** | 49 / 173 | 3.1 | 29.4 |
+| 60 s at 15,000/s, 14 rollouts | 99.87% | 38 / 88 | 2.3 | 38.7 |
+
+### Where the time goes at 30,000/s
+
+The limit is about 20 ms of machine CPU per request: the roofline's 18.8 on the first cluster, and the client's exchange and the user's row. So this is **1.5 times the limit**. A root's process took 3.9 ms per request, and a leaf's 312 µs per frame, loads included.
+
+| phase, s | half | 90% | the last | why the last were last |
+| --- | ---: | ---: | ---: | --- |
+| Loading 10 million posts | | | 103 | One machine generates them. |
+| Publishers ready | 178 | 189 | 189 | Six standbys share the active one's link. |
+| Roots ready | 26 | 33 | 43 | Not traced. Warm-up takes 25 s of CPU time, and the index 12 s. |
+| Leaves ready | 50 | 64 | 117 | Not traced. The largest table, 5.7 GB, needs 23 s of a link of 250 MB/s. |
+| Rollouts converged | 9 | 12 | 14.5 | Loads are paced over up to 8 s. |
+
+| machines | computing | sending | disk | taken by the host | idle |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Leaves | 27% | 19% | 0% | 7% | 47% |
+| Roots | 19% | 34% | 0% | 7% | 40% |
+| Publishers | 6% | 9% | 0% | 5% | 80% |
+| Store | 13% | 26% | 0% | 7% | 54% |
+
+| stage, ms | to the root | queue | fetch | batch and send | leaves | to the client | an earlier attempt |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Median | 1.8 | 0.8 | 6.1 | 10.7 | 18.8 | 4.5 | 0 |
+| Mean of the slowest 1% | 27 | 14 | 33 | 7 | 43 | 40 | 35 |
+
+### What stands in the way
+
+| finding | evidence |
+| --- | --- |
+| **All roots stall together at their first rollouts.** | 22 of the 66 seconds had 93% of the losses. They began with the first canary command, the first canaries' scores, the first rollback, and promotions. A sampled root logged a queue at its own threads in three of them. No root had over 1% of the slowest requests. |
+| The step from 22,500 to 30,000/s stalled them too. | 29,000 requests in 2 s |
+| The cause is probably recompilation. | The next 14 rollouts, at half the rate, lost at most 281 requests per second, and a root then had 3 deoptimizations. Rate and repetition were not separated. |
+| Quiet seconds at 30,000/s still lose 0.05 to 1.5%. | The last 6 s lost 11 to 58 requests each. |
+| At 15,000/s, 0.13% are spread over the stages. | Leaves, the way to the client and late hedges each had over a quarter. |
