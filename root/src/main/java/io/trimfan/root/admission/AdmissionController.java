@@ -101,7 +101,7 @@ public final class AdmissionController {
         arrivalNanos = getNanoTime();
         boolean isAdmitted = hasCapacity();
         refusalShare += SHARE_WEIGHT * ((isAdmitted ? 0 : 1) - refusalShare);
-        if (refusalShare > SIGNIFICANT_SHARE) {
+        if (!isAdmitted && refusalShare > SIGNIFICANT_SHARE) {
             sheddingNanos = arrivalNanos;
         }
         return isAdmitted ? new RequestPermit(this, threadBacklog, rowMemory) : null;

@@ -87,9 +87,10 @@ class AdmissionControllerTest {
             recordAnswer(partition, index * TIMEOUT_NANOS);
             recordAnswer(partition, index * TIMEOUT_NANOS);
         }
-        assertThat(admittedCount).isBetween(1, 20);
+        assertThat(admittedCount).isBetween(1, 10);
 
-        offerLoad(50, 8000);
+        offerLoad(50, 2000);
+        assertThat(offerLoad(50, 2000).refusedCount).isZero();
         assertThat(controller.getLimit()).isEqualTo(AdmissionController.MAX_REQUEST_COUNT);
     }
 
