@@ -316,11 +316,21 @@ final class ResponseCheck {
             case "ENTITY_NOT_FOUND" ->
                 feature.scope() == Scope.CANDIDATE && row == null && !isLoadedCandidate(unscored.getIndex());
             case "GROUP_NOT_WRITTEN" -> row != null && mayLackGroup;
-            // A resident row keeps its revision in the response, although a lagging leaf needed values that were not
-            // fetched.
-            case "FETCH_FAILED" -> mayLackGroup || feature.scope() == Scope.CANDIDATE;
+            case "FETCH_FAILED" -> mayLackGroup || tryCountResidentFetchFailure(feature);
             default -> false;
         };
+    }
+
+    /**
+     * A resident row keeps its revision in the response, although a lagging leaf needed values that were not fetched. Returns false for a
+     * user's feature. A response does not say which rows are resident, so the report checks that the run had any.
+     */
+    private boolean tryCountResidentFetchFailure(Feature feature) {
+        if (feature.scope() != Scope.CANDIDATE) {
+            return false;
+        }
+        tally.unscoredReasons().merge(Tally.RESIDENT_FETCH_FAILED, 1L, Long::sum);
+        return true;
     }
 
     /** Checks the age of a reported absence. Returns false if the candidate exists, and has no score for another reason. */

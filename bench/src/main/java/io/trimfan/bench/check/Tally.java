@@ -40,6 +40,9 @@ public record Tally(
         Map<Period, Double> rowAges,
         StageHistogram stages,
         List<DriverCounts> drivers) {
+    /** The key in {@code unscoredReasons} for the part of {@code FETCH_FAILED} whose named revision has the feature. */
+    public static final String RESIDENT_FETCH_FAILED = "FETCH_FAILED_RESIDENT";
+
     /** The requests of one driver after the warm-up. */
     public record DriverCounts(String name, long requestCount, long incompleteCount) {}
 

@@ -83,6 +83,7 @@ public final class ReportBuilder {
         List<Report.Second> timeline = buildTimeline();
         Report.ByteCounts bytes = checkLeaves(trimming);
         Map<String, Long> rootCounters = RootFigures.extractCounters(measurements);
+        checkResidentFetchFailures(rootCounters);
         return new Report(
                 trial.workload().name(),
                 observation.featureStore(),
@@ -154,6 +155,16 @@ public final class ReportBuilder {
                 observation.steals(),
                 timeline,
                 measurements.resources());
+    }
+
+    private void checkResidentFetchFailures(Map<String, Long> rootCounters) {
+        long failureCount = tally.unscoredReasons().getOrDefault(Tally.RESIDENT_FETCH_FAILED, 0L);
+        Double residentFraction = RootFigures.computeResidentReplyFraction(rootCounters);
+        if (failureCount > 0 && residentFraction != null && residentFraction == 0) {
+            violations.add(
+                    "%d x FETCH_FAILED for a feature that the named revision has, expected none without resident frames"
+                            .formatted(failureCount));
+        }
     }
 
     /** Returns null if no driver with requests is known to be healthy. */

@@ -319,6 +319,7 @@ class CheckerTest {
 
         assertViolations(response);
         assertThat(checkResponse(response).outcomes().getFirst().kind()).isEqualTo(Outcome.Kind.INCOMPLETE);
+        assertThat(checkResponse(response).unscoredReasons()).containsKey(Tally.RESIDENT_FETCH_FAILED);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.bench.TestWorkloads;
 import io.trimfan.bench.check.Outcome.Kind;
+import io.trimfan.bench.check.Tally;
 import io.trimfan.bench.check.Violation;
 import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.RolloutStep;
@@ -160,6 +161,16 @@ class ReportBuilderTest {
         trial.leafIntervals.add(new LeafInterval("p0-1", "p0", false, 40, 41, FIFTH_OF_LEAF_BYTES, 0, 0));
         trial.leafIntervals.add(new LeafInterval(movedLeaf, "p0", true, time, time + 1, 0, 0, 0));
         assertThat(trial.buildReport().passed()).isEqualTo(passed);
+    }
+
+    @Test
+    void failedFetchBesideARevisionFailsWithoutResidentFrames() {
+        trial.counters.put("trimfan_root_replies_total", 100.0);
+        trial.tally.unscoredReasons().put(Tally.RESIDENT_FETCH_FAILED, 2L);
+        assertViolation("2 x FETCH_FAILED");
+
+        trial.counters.put("trimfan_root_resident_replies_total", 1.0);
+        assertThat(trial.buildReport().violations()).isEmpty();
     }
 
     @Test
