@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -345,6 +346,25 @@ class LeafSessionTest {
         assertScore(slowLink.getMessages().getLast(), "v2", 10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"120000, true", "10000000, false"})
+    void shadowFrameWithALongTimeoutIsLimitedByTheTimeoutsOfUsers(int userTimeoutMicros, boolean expectedInterruption) {
+        FakeLink slowLink = new FakeLink(createSlowClock(MILLISECONDS.toNanos(35)));
+        session.onOpen(slowLink);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
+        applyDeployment(STABLE.startCanary(Canary.selectUsers("v2", 100, Canary.Mode.SHADOW), CHANGE));
+        int versionId = slowLink.getLatest(Standby.class).version().versionId();
+        Scheduler clock = slowLink.getScheduler();
+        for (int count = 0; count < 200; count++) {
+            session.onMessage(createTimedRequest(LIKES, ANY_VERSION, clock.getNanoTime(), userTimeoutMicros, 5), 0);
+        }
+
+        session.onMessage(createTimedRequest(LIKES, versionId, clock.getNanoTime(), 10_000_000, 5), 0);
+
+        assertThat(slowLink.getMessages().getLast())
+                .isInstanceOf(expectedInterruption ? Message.Rejection.class : ScoreReply.class);
+    }
+
     private void useSlowProgressClock() {
         var _ = roots.getProgressReporter(createSlowClock(ProgressReporter.MAX_INTERVAL_NANOS));
     }
@@ -392,12 +412,17 @@ class LeafSessionTest {
     }
 
     private static Message createRequest(Signature signature, int versionId, long sentNanos, int... values) {
+        return createTimedRequest(signature, versionId, sentNanos, 120_000, values);
+    }
+
+    private static Message createTimedRequest(
+            Signature signature, int versionId, long sentNanos, int timeoutMicros, int... values) {
         ByteBuf buffer = Unpooled.directBuffer();
         for (int value : values) {
             buffer.writeIntLE(value);
         }
         return new Message.ScoreRequest(
-                REQUEST_ID, signature.getId(), versionId, false, sentNanos, 120_000, 1, 0, Payload.of(buffer));
+                REQUEST_ID, signature.getId(), versionId, false, sentNanos, timeoutMicros, 1, 0, Payload.of(buffer));
     }
 
     private static void assertScore(Message answer, String expectedVersion, float expectedScore) {

@@ -114,13 +114,14 @@ class FanOutBatcherTest {
         assertThat(waitMillis).hasSize(400).containsOnly(0L);
     }
 
-    @Test
-    void slowLeavesShortenTheWait() {
-        gatherMillis = 80;
+    @ParameterizedTest
+    @CsvSource({"60, 10", "80, 5", "100, 0"})
+    void slowLeavesShortenTheWait(int leafMillis, long maxWaitMillis) {
+        gatherMillis = leafMillis;
         addRequests(20);
         runSteadyTraffic(3);
 
-        assertThat(waitMillis).contains(5L).allMatch(millis -> millis <= 5);
+        assertThat(waitMillis).contains(maxWaitMillis).allMatch(millis -> millis <= maxWaitMillis);
     }
 
     @Test

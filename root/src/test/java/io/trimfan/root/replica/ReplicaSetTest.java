@@ -89,6 +89,18 @@ class ReplicaSetTest {
     }
 
     @Test
+    void replicaWithSeveralPendingCallsGetsNoCallWhileAnotherIsIdle() {
+        for (int requestId = 0; requestId < 8; requestId++) {
+            worker.connections
+                    .get("d")
+                    .sendRequest(
+                            WorkerFixture.createRequest(requestId), WorkerFixture.SIGNATURE, new RecordingListener());
+        }
+
+        assertThat(countSelections()).containsOnlyKeys("e", "a");
+    }
+
+    @Test
     void callsWithOneSeedKeepTheirReplicaAsItsPendingCountGrows() {
         LeafConnection first = replicas.selectConnection(_ -> 0, false, 1, 0);
         for (int requestId = 0; requestId < 8; requestId++) {
@@ -124,6 +136,8 @@ class ReplicaSetTest {
     void slowReplicaIsAvoidedAtOnceAndReturnsUnaided() {
         recordLatencies(3 * STEP_NANOS, Set.of("e"));
         assertThat(countSelections().getOrDefault("e", 0L)).isLessThan(3);
+        recordLatencies(17 * STEP_NANOS, Set.of("e"));
+        assertThat(countSelections()).containsOnlyKeys("d", "a");
 
         recordLatencies(20 * STEP_NANOS, Set.of());
         assertThat(countSelections().get("e")).isGreaterThan(280);
@@ -139,6 +153,19 @@ class ReplicaSetTest {
         worker.connections.get("e").getMonitor().recordUntimedAnswer(0);
         replicas.maintainConnections(0);
         assertThat(listMembers(replicas)).containsExactly("d", "e", "a");
+    }
+
+    @Test
+    void silentReplicaIsUsedIfTheSparesAreDown() {
+        LeafConnection silent = worker.connections.get("e");
+        silent.getMonitor().recordRequest(-MILLISECONDS.toNanos(200));
+        replicas.maintainConnections(0);
+        for (String address : List.of("b", "c", "d", "a")) {
+            worker.connections.get(address).onClose(new ConnectException());
+            replicas.maintainConnections(0);
+        }
+
+        assertThat(countSelections()).containsOnlyKeys("e");
     }
 
     @Test

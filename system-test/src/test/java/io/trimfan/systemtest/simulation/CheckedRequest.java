@@ -125,8 +125,10 @@ final class CheckedRequest {
         }
         for (int index = 0; query.keepsValues() && index < query.candidateIds().length; index++) {
             Map<String, FeatureValue> expectedValues = collectValues(result.snapshot(), index);
-            // The inputs have no values for the groups that a cached row has skipped, even if no model misses them.
-            removeStaleValues(expectedValues, result.snapshot().candidates().rows()[index]);
+            // If this fetch has failed, the inputs lack the groups that a cached row has skipped.
+            if (result.timeline().fetchError() != null) {
+                removeStaleValues(expectedValues, result.snapshot().candidates().rows()[index]);
+            }
             // The inputs show a retired feature that its write has omitted as null.
             Catalog catalog = cluster.registry.getState().catalog();
             assertThat(Maps.filterEntries(

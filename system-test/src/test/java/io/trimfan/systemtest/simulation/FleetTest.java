@@ -59,6 +59,18 @@ class FleetTest {
         assertThat(frameCount.get()).as("frames after the recovery").isGreaterThan(evenShare * 3 / 4);
     }
 
+    /** A subset has 6 of the 10 replicas here. The slow ones are adjacent in the ring, so some roots have only one that is healthy. */
+    @Test
+    void subsetOfMostlySlowReplicasLosesNoRequest() {
+        fleet = new SimulatedFleet(1, ROOT_COUNT, PARTITION_COUNT, /* replicaCount= */ 10, /* zoneCount= */ 0);
+        fleet.setUtilization(fleet.listLeaves("p"), 0.45);
+        fleet.listLeaves("p0-").subList(0, 5).forEach(leaf -> fleet.stealTime(leaf, 0.6, 6));
+
+        Outcome outcome = finishLoad(fleet.offerLoad(5));
+
+        assertThat(outcome.getLostCount()).isZero();
+    }
+
     @Test
     void hedgesDoNotSaturateANearlyFullPartition() {
         startFleet(0, 0.95);
