@@ -131,6 +131,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 
 ## Benchmarks and tests
 
+- [Checking the tests that the redesigns replaced](replaced-tests.md)
 - [Checking every score without disturbing the measurement](checker.md)
 - [A benchmark on hundreds of hosts](benchmark-on-hosts.md)
 - [Injecting network faults without privileges](fault-injection.md)
