@@ -54,3 +54,26 @@ A `features load` of 10,000 rows per second ran through a move of 100,000 small 
 
 A million rows of 1.2 kB were copied at 35,000 per second between single nodes, and at 19,000 between shards of three voters. Loading the same rows took 28 and 46 s against the copy's 28 and 53 s, so
 the copy runs at about the target's write rate on these cores. The verification reads both stores twice, and took 60 to 70% as long again. No move has run on separate machines, or with more than 2 shards.
+
+## An independent check
+
+A model that had not written the move read it against docs/store-move.md, and ran further stages on `bin/check-store`'s workload and checker, on 4 cores. Those stages are not in the repository.
+
+| Stage | First source |
+| --- | --- |
+| `--abandon` while the command is stopped in its pause, which then continues. Two commands that are stopped in turn, and an `--abandon` and a third command after the decision. | Replicated, Valkey |
+| A root and the publisher are stopped across two moves. A move back to the moved source is refused. | Replicated |
+| They are stopped across one move, and the root across the next | Valkey, SQLite |
+| Every node of both stores is killed with the command, once before the decision and once after it, together with the roots | Replicated |
+| `--abandon` during the copy. The source is killed during the verification, and in the pause. | Valkey |
+
+In four runs with 108,789 acknowledged changes, none was lost, and no score was outdated or wrong. With the command stopped, writes waited for at most 1.3 s. The first run failed `READS_CONTINUE`: 43 requests to a running root
+failed during a copy, while a build and its tests shared the cores, and that root reported a queue at its threads. The same stage passed in the next run, without the build.
+Four schedules of old and empty disks and a killed transfer passed on a shard that takes a snapshot every few entries. The change of the TTL rule was only read.
+
+Reading found three faults, each of which now has a test:
+
+- An abandonment leaves the command the owner of the target, and the command read the source's marks only before its pause. So it finished its copy, made the abandoned target readable with rows that then became outdated, and
+  recorded itself again. It now reads them every 10 s, and after each verification.
+- A node that switches by the source's mark waits until the target is active. If a second move had left that target stopped, the node waited forever. It now stops waiting once the registry records the move.
+- A `features copy` back to a moved store's address has that store's ID. Roots that were restarted on it followed the recorded move away from it, so `switch-store` found none ready. The route now omits a recorded copy.
