@@ -125,6 +125,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 ## Processes and memory
 
 - [Starting, sizing and ending processes](process-start-up.md)
+- [All roots stalled at the first rollouts](rollout-stalls.md)
 - [Garbage collection pauses](collector-pauses.md)
 - [Memory growth](memory-growth.md)
 - [Memory limits](memory-limits.md)

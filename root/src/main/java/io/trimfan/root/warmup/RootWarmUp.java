@@ -1,12 +1,7 @@
 package io.trimfan.root.warmup;
 
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.change.EntityKey;
-import io.trimfan.core.deployment.ClusterState;
-import io.trimfan.core.deployment.LeafEndpoint;
-import io.trimfan.core.deployment.Revision;
-import io.trimfan.core.deployment.Topology;
 import io.trimfan.core.row.Row;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
@@ -24,20 +19,14 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.StoreFutures;
-import io.trimfan.transport.Message.Announcement;
 import io.trimfan.transport.netty.EventLoops;
-import io.trimfan.transport.netty.LinkServer;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;
 import io.trimfan.transport.netty.ZeroCopyConnector;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class RootWarmUp {
     static final String NAME = "warm-up";
 
-    private static final int PARTITION_COUNT = 8;
     private static final int QUERY_COUNT = 32;
     /** Smaller than the rows that the queries name, so that misses and evictions are compiled too. */
     private static final long CACHE_BYTES = 4 << 20;
@@ -58,6 +46,9 @@ public final class RootWarmUp {
     private static final int ENGINE_CALL_COUNT = 500;
 
     private static final int ENGINE_CALLER_COUNT = 2;
+
+    /** Completes the first cycle of {@link WarmUpCluster} before C2 compiles the code that runs per partition. */
+    private static final int CALLS_PER_ROLLOUT_STEP = 8;
 
     /** Takes each protocol's code that runs once per request past C1's threshold of 200 calls. C2 compiles it under real traffic. */
     private static final int API_CALL_COUNT = 800;
@@ -102,16 +93,19 @@ public final class RootWarmUp {
             if (settings.usesIndex()) {
                 data.fillIndex(engine.getIndex());
             }
-            engine.updateClusterState(startLeaves(eventLoops, data));
+            WarmUpCluster cluster = WarmUpCluster.start(eventLoops, data);
+            engine.updateClusterState(cluster.getState());
             while (!engine.isReady()) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             }
             List<ScoreQuery> queries =
                     Stream.generate(data::generateQuery).limit(QUERY_COUNT).toList();
-            runner.repeatCall(
-                    ENGINE_CALL_COUNT,
-                    ENGINE_CALLER_COUNT,
-                    index -> scoreQuery(engine, queries.get(index % QUERY_COUNT)));
+            runner.repeatCall(ENGINE_CALL_COUNT, ENGINE_CALLER_COUNT, index -> {
+                if (index % CALLS_PER_ROLLOUT_STEP == 0) {
+                    engine.updateClusterState(cluster.advanceRollout());
+                }
+                return scoreQuery(engine, queries.get(index % QUERY_COUNT));
+            });
             classLoading.join();
             ApiWarmUp.warmUp(engine, queries, API_CALL_COUNT, runner);
         }
@@ -139,27 +133,5 @@ public final class RootWarmUp {
                     return failure == null;
                 })
                 .join();
-    }
-
-    private static ClusterState startLeaves(EventLoops eventLoops, WarmUpData data) {
-        List<Announcement> versions = IntStream.rangeClosed(1, PARTITION_COUNT / 2)
-                .mapToObj(versionId -> new Announcement(versionId, NAME, NAME, data.generateSignature()))
-                .toList();
-        Map<String, List<Announcement>> announcements = new TreeMap<>();
-        for (int index = 0; index < PARTITION_COUNT; index++) {
-            announcements.put("p" + index, index == 1 ? versions : List.of(versions.get(index % versions.size())));
-        }
-        int port = LinkServer.listen(
-                eventLoops, HostAndPort.fromParts("127.0.0.1", 0), null, () -> new WarmUpLeaf(announcements));
-        List<String> partitions = List.copyOf(announcements.keySet());
-        List<LeafEndpoint> leaves = partitions.stream()
-                .flatMap(partition -> Stream.of("-0", "-1")
-                        .map(suffix -> new LeafEndpoint(partition + suffix, partition, "127.0.0.1:" + port)))
-                .toList();
-        Topology topology = new Topology(
-                Revision.ZERO.incrementNumber(),
-                partitions,
-                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> NAME)));
-        return new ClusterState(NAME, data.getCatalog(), topology, Map.of(), leaves);
     }
 }

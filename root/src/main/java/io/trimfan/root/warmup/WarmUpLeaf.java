@@ -2,10 +2,14 @@ package io.trimfan.root.warmup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.trimfan.core.catalog.Signature;
+import io.trimfan.core.deployment.Deployment;
+import io.trimfan.core.deployment.Topology;
 import io.trimfan.transport.Link;
 import io.trimfan.transport.LinkListener;
 import io.trimfan.transport.Message;
 import io.trimfan.transport.Message.Announcement;
+import io.trimfan.transport.Message.DesiredState;
 import io.trimfan.transport.Message.Hello;
 import io.trimfan.transport.Message.ScoreReply;
 import io.trimfan.transport.Message.ScoreRequest;
@@ -16,22 +20,21 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The far end of a warm-up connection: announces a signature and answers frames with zeros. */
+/** The far end of a warm-up connection: follows the deployments of {@link WarmUpCluster} and answers frames with zeros. */
 final class WarmUpLeaf implements LinkListener {
     /** One in this many resident payloads is rejected, after which the root sends plain frames for a while. */
     private static final int FAULT_INTERVAL = 1_000;
 
-    /** A partition with several versions alternates between them, so that a real rollout deoptimizes no code. */
-    private static final int FRAMES_PER_VERSION = 20;
-
-    private final Map<String, List<Announcement>> versionsByPartition;
+    private final Map<String, List<Signature>> signaturesByPartition;
     private final SplittableRandom random = new SplittableRandom(1);
     private @Nullable Link link;
-    private List<Announcement> versions = List.of();
-    private int frameCount;
+    private String leafId = "";
+    private List<Signature> signatures = List.of();
+    private int activeVersionId;
 
-    WarmUpLeaf(Map<String, List<Announcement>> versionsByPartition) {
-        this.versionsByPartition = versionsByPartition;
+    /** A partition's successive versions cycle through its signatures. */
+    WarmUpLeaf(Map<String, List<Signature>> signaturesByPartition) {
+        this.signaturesByPartition = signaturesByPartition;
     }
 
     @Override
@@ -45,21 +48,19 @@ final class WarmUpLeaf implements LinkListener {
         switch (message) {
             case Hello hello -> {
                 root.send(new Welcome(hello.maxProtocolVersion(), hello.leaf()));
-                versions = requireNonNull(versionsByPartition.get(hello.leaf().partition()));
+                leafId = hello.leaf().leafId();
+                signatures =
+                        requireNonNull(signaturesByPartition.get(hello.leaf().partition()));
                 root.send(new Message.TableStatus(
-                        versions.stream()
-                                .map(version -> version.signature().getId())
-                                .collect(Collectors.toSet()),
-                        List.of(),
-                        false));
-                root.send(versions.getFirst());
+                        signatures.stream().map(Signature::getId).collect(Collectors.toSet()), List.of(), false));
+                // The root answers with its own state, and from then on sends each change.
+                root.send(new DesiredState(Topology.EMPTY, null));
             }
-            case ScoreRequest request -> {
-                root.send(answerRequest(request));
-                if (versions.size() > 1 && ++frameCount % FRAMES_PER_VERSION == 0) {
-                    root.send(versions.get(frameCount / FRAMES_PER_VERSION % versions.size()));
-                }
+            case DesiredState state -> {
+                root.send(state);
+                announceVersions(root, requireNonNull(state.deployment()));
             }
+            case ScoreRequest request -> root.send(answerRequest(request));
             case Message.Acknowledgement _ -> {}
             default -> root.send(message);
         }
@@ -68,13 +69,28 @@ final class WarmUpLeaf implements LinkListener {
     @Override
     public void onClose(@Nullable Throwable cause) {}
 
+    private void announceVersions(Link root, Deployment deployment) {
+        Announcement active = createAnnouncement(deployment.selectVersion(leafId));
+        activeVersionId = active.versionId();
+        root.send(active);
+        String canaryVersion = deployment.findUserCanaryVersion();
+        String standbyVersion = canaryVersion != null ? canaryVersion : deployment.selectRollbackVersion(leafId);
+        root.send(new Message.Standby(standbyVersion == null ? null : createAnnouncement(standbyVersion)));
+    }
+
+    private Announcement createAnnouncement(String version) {
+        int versionId = Integer.parseInt(version);
+        return new Announcement(versionId, RootWarmUp.NAME, version, signatures.get(versionId % signatures.size()));
+    }
+
     private Message answerRequest(ScoreRequest request) {
+        int versionId = request.versionId() == Message.ANY_VERSION ? activeVersionId : request.versionId();
         return request.resident() && random.nextInt(FAULT_INTERVAL) == 0
                 ? new Message.Rejection(request.requestId(), Message.RejectionReason.ROWS_UNAVAILABLE)
                 : new ScoreReply(
                         request.requestId(),
                         RootWarmUp.NAME,
-                        RootWarmUp.NAME,
+                        Integer.toString(versionId),
                         request.signatureId(),
                         new float[request.rowCount()]);
     }
