@@ -97,12 +97,13 @@ public final class PoolPlanner {
         return freeLeaves;
     }
 
-    /** A mover stays if its partition has lost another replica meanwhile, or if a canary has selected it. */
+    /** A mover stays if its partition has lost another replica meanwhile, or if a canary has selected it. So does one whose load has failed, since a retry may succeed. */
     private void cancelUnsafeMoves() {
         for (LeafReport leaf : reports) {
             PlannedPartition source = findDeployed(leaf.partition());
             if (source != null
-                    && isMoving(leaf)
+                    && leaf.state() != State.LOADING
+                    && hasOtherTarget(leaf)
                     && (snapshot.canaryLeafIds().contains(leaf.leafId())
                             || source.countReplicas(source::isServedBy) < MIN_REPLICA_COUNT)) {
                 moveReplica(leaf, source);
@@ -240,8 +241,12 @@ public final class PoolPlanner {
     }
 
     private boolean isMoving(LeafReport leaf) {
+        return leaf.state() == State.READY && hasOtherTarget(leaf);
+    }
+
+    private boolean hasOtherTarget(LeafReport leaf) {
         String target = targetByLeaf.get(leaf.leafId());
-        return leaf.state() == State.READY && target != null && !Objects.equals(target, leaf.partition());
+        return target != null && !Objects.equals(target, leaf.partition());
     }
 
     private void moveReplica(LeafReport leaf, PlannedPartition receiver) {

@@ -113,6 +113,23 @@ class PoolPlannerTest {
                 .allMatch(leaf -> leaf.partition().equals(plan.partitionByLeaf().get(leaf.leafId())));
     }
 
+    @Test
+    void moveWhoseLoadHasFailedIsCancelledWhenTheOldPartitionLosesAReplica() {
+        List<LeafReport> reports = List.of(
+                new LeafReport("mover", "h", null, 1, true, "p0", State.FAILED, null),
+                new LeafReport("p0-leaf", "h", null, 1, false, "p0", State.READY, null),
+                new LeafReport("p1-leaf", "h", null, 1, false, "p1", State.READY, null));
+        List<PartitionDemand> demands = List.of(
+                new PartitionDemand("p0", 1, Basis.ESTIMATED, false),
+                new PartitionDemand("p1", 1, Basis.ESTIMATED, false));
+        Assignments assignments = new Assignments(Map.of("mover", "p1"), Set.of());
+
+        Assignments plan = PoolPlanner.planAssignments(
+                new PoolSnapshot(demands, reports, assignments, Set.of(), Map.of(), Set.of(), Set.of()));
+
+        assertThat(plan.partitionByLeaf()).isEqualTo(Map.of("mover", "p0"));
+    }
+
     private static boolean isMoving(LeafReport leaf, Assignments plan) {
         return leaf.pooled()
                 && leaf.partition() != null
