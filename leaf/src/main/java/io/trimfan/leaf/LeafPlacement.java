@@ -36,6 +36,9 @@ public final class LeafPlacement {
 
         boolean isClosed;
 
+        /** Whether its tables wait for the memory of the current partition's. */
+        boolean lacksMemory;
+
         Slot(String partition) {
             this.partition = partition;
         }
@@ -55,6 +58,7 @@ public final class LeafPlacement {
     private @Nullable Slot current;
     private volatile @Nullable Slot incoming;
     private boolean isStopped;
+    private boolean isMoveSuspended;
     private volatile @Nullable ModelManager manager;
 
     public LeafPlacement(
@@ -69,7 +73,7 @@ public final class LeafPlacement {
         this.states = states;
         this.loader = loader;
         // The pool moves only a leaf that its partition can spare, so one without room for both tables leaves first.
-        tables = new SharedTables(tableLoader, memory, () -> scheduler.execute(this::switchPartition));
+        tables = new SharedTables(tableLoader, memory, () -> scheduler.execute(this::handleShortage));
     }
 
     /** Calls {@code newListener}, on the scheduler, after the partition or its serving state may have changed. Set it first. */
@@ -102,7 +106,12 @@ public final class LeafPlacement {
     /** Starts a move to {@code partition} in place of any other. The current partition only cancels that. */
     public void assignPartition(String partition) {
         scheduler.execute(() -> {
-            if (isStopped || (incoming != null && incoming.partition.equals(partition))) {
+            isMoveSuspended = false;
+            if (isStopped) {
+                return;
+            }
+            if (incoming != null && incoming.partition.equals(partition)) {
+                handleChange();
                 return;
             }
             closeSlot(incoming);
@@ -116,6 +125,14 @@ public final class LeafPlacement {
             }
             listener.run();
         });
+    }
+
+    /**
+     * Keeps a serving leaf in its partition until the next {@link #assignPartition}. Without the registry, no root would learn of its
+     * new partition, and the move could not be cancelled. The load continues.
+     */
+    public void suspendMove() {
+        scheduler.execute(() -> isMoveSuspended = true);
     }
 
     /** See {@link ModelManager#stopServing}. */
@@ -145,22 +162,26 @@ public final class LeafPlacement {
         scheduler.execute(this::handleChange);
     }
 
+    private void handleShortage() {
+        if (incoming != null && incoming.manager != null) {
+            incoming.lacksMemory = true;
+            handleChange();
+        }
+    }
+
     private void handleChange() {
-        if (incoming != null && (incoming.isServing() || current == null || !current.isServing())) {
-            switchPartition();
+        Slot next = incoming;
+        if (next != null && next.manager != null && maySwitchTo(next)) {
+            closeSlot(current);
+            manager = next.manager;
+            current = next;
+            incoming = null;
         }
         listener.run();
     }
 
-    private void switchPartition() {
-        if (incoming == null || incoming.manager == null) {
-            return;
-        }
-        closeSlot(current);
-        manager = incoming.manager;
-        current = incoming;
-        incoming = null;
-        listener.run();
+    private boolean maySwitchTo(Slot next) {
+        return current == null || !current.isServing() || (!isMoveSuspended && (next.isServing() || next.lacksMemory));
     }
 
     private void closeSlot(@Nullable Slot slot) {

@@ -177,7 +177,10 @@ public final class LeafServer implements AutoCloseable {
         });
         logger.info("Reading the registry at {}", node.registry());
         if (options.partition() == null) {
-            registry.joinPool(this::followAssignments, new CostEstimator(registry, memory)::estimateMicros);
+            registry.joinPool(
+                    this::followAssignments,
+                    placement::suspendMove,
+                    new CostEstimator(registry, memory)::estimateMicros);
         } else {
             placement.assignPartition(options.partition());
         }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,22 @@ class RegistryClientTest {
 
             command.close();
             await().until(() -> deferred.get().isEmpty());
+        }
+    }
+
+    @Test
+    void pooledLeafLearnsOfADisconnectionAndThenGetsTheAssignmentsAgain() throws IOException {
+        REGISTRY.createCluster();
+        AtomicBoolean hasAssignments = new AtomicBoolean();
+        try (RegistryProxy proxy = REGISTRY.startProxy();
+                RegistryClient leaf = REGISTRY.connectThroughProxies(proxy)) {
+            leaf.joinPool(_ -> hasAssignments.set(true), () -> hasAssignments.set(false), _ -> 1);
+            await().untilTrue(hasAssignments);
+
+            proxy.setInterceptor(_ -> RegistryProxy.Action.DROP_REQUEST);
+            await().untilFalse(hasAssignments);
+            proxy.setInterceptor(_ -> RegistryProxy.Action.FORWARD);
+            await().untilTrue(hasAssignments);
         }
     }
 

@@ -72,10 +72,14 @@ public final class RegistryClient implements AutoCloseable {
     /**
      * Calls {@code listener} with the pool's assignments, and lets this process become the pool's controller.
      *
+     * @param disconnectionListener is called, in order with {@code listener}, when the last assignments may have become outdated
      * @param costEstimator returns a version's cost per frame. It may block, and is called again if it throws.
      */
-    public void joinPool(Consumer<Assignments> listener, ToDoubleFunction<ModelVersion> costEstimator) {
-        poolClosers.add(new AssignmentWatcher(session, listener)::close);
+    public void joinPool(
+            Consumer<Assignments> listener,
+            Runnable disconnectionListener,
+            ToDoubleFunction<ModelVersion> costEstimator) {
+        poolClosers.add(new AssignmentWatcher(session, listener, disconnectionListener)::close);
         poolClosers.add(new PoolLeadership(session, costEstimator)::close);
     }
 

@@ -165,6 +165,7 @@ public final class RegistryScaleMeasurement {
                         followPartition(leaf, index, partition);
                     }
                 },
+                () -> {},
                 _ -> 1);
     }
 

@@ -72,6 +72,25 @@ class PoolScenarioTest {
     }
 
     @Test
+    void moverWithoutTheRegistryServesItsOldPartitionUntilTheRegistryReturns() {
+        startCluster(5, true);
+        // The mover lacks the new group's rows, and after a rollout of its own, such a load takes over a second.
+        cluster.startCanary("click", 100, true);
+        cluster.startCanary("share", 100, false);
+        cluster.runTraffic(4000);
+        String mover = startMove();
+        cluster.runTraffic(200);
+        assertThat(pool.listReplicas("p2")).contains(mover);
+        pool.disconnectRegistry();
+        cluster.runTraffic(6000);
+
+        assertThat(pool.listReplicas("p2")).contains(mover);
+        cluster.leaves.values().forEach(leaf -> leaf.process().registryReachable = true);
+        runUntil(() -> pool.listReplicas("p0").contains(mover));
+        assertThat(cluster.results).allMatch(CheckedRequest::isComplete);
+    }
+
+    @Test
     void moverWithoutRoomForBothTablesReleasesItsOwnFirst() {
         startCluster(3, true);
         cluster.tableBytes = (long) (1.2
@@ -99,7 +118,7 @@ class PoolScenarioTest {
     void leavesKeepServingWithoutTheControllerAndStayAfterItsReturn() {
         startCluster(4, false);
         var before = pool.assignments;
-        cluster.leaves.values().forEach(leaf -> leaf.process().registryReachable = false);
+        pool.disconnectRegistry();
         cluster.runTraffic(12_000);
         for (SimulatedCluster.Leaf leaf : cluster.leaves.values()) {
             leaf.process().registryReachable = true;

@@ -99,6 +99,14 @@ final class SimulatedPool {
         members.put(leafId, member);
     }
 
+    /** Cuts every leaf off from the registry, until {@link SimulatedProcess#registryReachable} is set again. */
+    void disconnectRegistry() {
+        for (Member member : members.values()) {
+            member.process.registryReachable = false;
+            member.placement.suspendMove();
+        }
+    }
+
     SimulatedProcess getProcess(String leafId) {
         return members.get(leafId).process;
     }
