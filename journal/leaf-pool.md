@@ -57,6 +57,30 @@ The main job's models differ less: at 300 leaves, the estimates give the heavies
 | A zone's loss with paused leaves, meant to be at 60% of their capacity, once | **48% complete, also before the loss.** Its processes needed 16 ms per request at 270/s, which is more than the 4 cores, so it was overloaded throughout. `FleetTest` has the case in the simulation, with fixed replicas. |
 | 300 leaves and 150 roots, as registry clients in one JVM, once | Roots knew all partitions after 3.9 s, with 9 updates each. The reports woke no root, and raised the members' CPU time from 0.9 to 1.1 ms per node and second. |
 
+## The independent check
+
+A model that wrote none of the pool read its code against docs/pool.md and docs/guarantees.md, and ran each case once on 3 to 7 cores of a shared machine. The runs were `pool-faults` with 8 leaves,
+40 requests per second of 300 candidates, a deadline of 1 s, and two leaves killed to cause a move. Delayed publishers stretched it to 4 s or more, and a script injected the fault when the mover logged its load.
+
+| During the move | Complete, of about 2,580 | Observed |
+| --- | --- | --- |
+| Canaries, promotions and rollbacks of both models | All | The mover followed its old partition's rollouts. A canary selected the first mover, so another leaf moved. |
+| The controller killed and restarted, or paused for 20 s | All, in both runs | The move ended, and a successor took over after 12 s. |
+| The active publisher killed, and later the moved leaf | All | The load took 7 s. The leaf restarted in its new partition. |
+| The registry killed just after a rollback, before the fix | All but 41, refused at the start on cold JVMs | **The mover left its partition 5 s into the outage,** and could not register for the new one. |
+| The same, after the fix | All | It moved when the registry returned. |
+
+No run had a wrong score, a stale row or a leaf above 0.53 times its required bytes. Which features a leaf receives was checked only by reading the code.
+With the registry, root and commands of 6331c605, six pooled leaves went through two moves, canaries, rollbacks and a restart. All 1,944 responses were exact, and 55 listed the partition that was being added as missing.
+`zone-loss` failed on 4 shared cores, with 62 of 12,038 incomplete. Its worst 10 s included the zone's restart.
+
+| Fixed | Test |
+| --- | --- |
+| A mover without the registry served no partition until that returned, and the controller could not cancel its move. It now waits for its assignment. Cancelling instead would discard a long load at every election of the registry. | `PoolScenarioTest.moverWithoutTheRegistryServesItsOldPartitionUntilTheRegistryReturns` |
+| A mover whose load had failed did not count as moving. So it was not called back when its partition lost a replica, and left once a retry succeeded. | `PoolPlannerTest.moveWhoseLoadHasFailedIsCancelledWhenTheOldPartitionLosesAReplica` |
+
+A move still ends without the controller's approval. Approval would cover the 12 s without a controller, but not the 10 s until a crash is noticed, and either equals a crash just after the move.
+
 ## Left open
 
 - The apportionment minimizes the load with all zones up. One that minimized it after a zone's loss would avoid 2, 4 and 7 replicas, and cost goodput the rest of the time.
