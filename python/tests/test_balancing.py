@@ -68,11 +68,13 @@ def test_three_strikes_in_a_row_eject_a_root_for_a_second():
 
 def test_hedge_needs_an_unusual_age_and_time_to_end():
     latencies = LatencyWindow()
-    assert (latencies.compute_slow_age_s(300), latencies.is_hedge_likely_to_end(1)) == (0, True)
+    assert (latencies.compute_slow_age_s(300, 0), latencies.is_hedge_likely_to_end(1)) == (0, True)
     for latency_s in range(100):
         latencies.add_sample(latency_s)
 
-    assert (latencies.compute_slow_age_s(300), latencies.compute_slow_age_s(90)) == (97, 60)
+    assert (latencies.compute_slow_age_s(300, 0), latencies.compute_slow_age_s(90, 0)) == (97, 60)
+    # 39% of the calls take over two thirds of that deadline, so 8% of them are 3% of all.
+    assert [latencies.compute_slow_age_s(90, index / 100) for index in range(100)] == [60] * 8 + [97] * 92
     assert (latencies.is_hedge_likely_to_end(25), latencies.is_hedge_likely_to_end(26)) == (False, True)
 
 

@@ -167,9 +167,17 @@ class LatencyWindow:
     def add_sample(self, latency_s: float) -> None:
         self._samples.append(latency_s)
 
-    def compute_slow_age_s(self, deadline_s: float) -> float:
-        """Returns the age from which an attempt is unusually slow."""
-        return min(self._compute_quantile_s(_SLOW_QUANTILE), _MAX_SLOW_DEADLINE_SHARE * deadline_s)
+    def compute_slow_age_s(self, deadline_s: float, random_fraction: float) -> float:
+        """Returns the age from which an attempt is unusually slow.
+
+        If many calls are near their deadline, `random_fraction` selects the slow ones, which keeps their share.
+        """
+        quantile_s = self._compute_quantile_s(_SLOW_QUANTILE)
+        useful_age_s = _MAX_SLOW_DEADLINE_SHARE * deadline_s
+        if quantile_s <= useful_age_s:
+            return quantile_s
+        late_share = sum(sample > useful_age_s for sample in self._samples) / len(self._samples)
+        return useful_age_s if random_fraction * late_share < 1 - _SLOW_QUANTILE else quantile_s
 
     def is_hedge_likely_to_end(self, remaining_s: float) -> bool:
         """When all roots are slow, hedges would end after the deadline, and only add load."""

@@ -1,3 +1,4 @@
+import random
 import time
 
 import grpc
@@ -54,6 +55,7 @@ class HedgedCall:
         self._body = body
         self._start_time = start_time
         self._deadline_s = deadline_s
+        self._random_fraction = random.random()
         self._attempts: list[Attempt] = []
         self._open_attempts: list[Attempt] = []
         self._degraded: list[tuple[Connection, ScoreResponse]] = []
@@ -107,7 +109,7 @@ class HedgedCall:
         """Hedges it if it is slow. It has stalled if a health check is unanswered since the previous check."""
         now = time.monotonic()
         attempt = self._open_attempts[-1]
-        slow_time = attempt.start_time + self._latencies.compute_slow_age_s(self._deadline_s)
+        slow_time = attempt.start_time + self._latencies.compute_slow_age_s(self._deadline_s, self._random_fraction)
         if now < slow_time:
             self._check_time = slow_time
             return
