@@ -141,7 +141,7 @@ final class StoreSwitcher implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             failWaiters(WriteQueue.createClosedError());
-            openStores.forEach(this::closeStore);
+            closeStores();
         }
     }
 
@@ -324,6 +324,13 @@ final class StoreSwitcher implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
-        openStores.forEach(this::closeStore);
+        closeStores();
+    }
+
+    /** The thread calls this too, for a store that it opened meanwhile. Neither caller returns while the other is closing a store. */
+    private void closeStores() {
+        synchronized (openStores) {
+            openStores.forEach(this::closeStore);
+        }
     }
 }
