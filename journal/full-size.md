@@ -103,6 +103,6 @@ The limit is about 20 ms of machine CPU per request: the roofline's 18.8 on the 
 | --- | --- |
 | **All roots stall together at their first rollouts.** | 22 of the 66 seconds had 93% of the losses. They began with the first canary command, the first canaries' scores, the first rollback, and promotions. A sampled root logged a queue at its own threads in three of them. No root had over 1% of the slowest requests. |
 | The step from 22,500 to 30,000/s stalled them too. | 29,000 requests in 2 s |
-| The cause is probably recompilation. | The next 14 rollouts, at half the rate, lost at most 281 requests per second, and a root then had 3 deoptimizations. Rate and repetition were not separated. |
+| The cause is probably [recompilation](rollout-stalls.md). | The next 14 rollouts, at half the rate, lost at most 281 requests per second, and a root then had 3 deoptimizations. Rate and repetition were not separated. |
 | Quiet seconds at 30,000/s still lose 0.05 to 1.5%. | The last 6 s lost 11 to 58 requests each. |
 | At 15,000/s, 0.13% are spread over the stages. | Leaves, the way to the client and late hedges each had over a quarter. |

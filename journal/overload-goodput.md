@@ -83,3 +83,12 @@ A root that lost 40% of its time, beside one replica per partition that lost 60%
   1,724 of 2,961 requests and the others none, against 270 to 477 in three of four. The limit takes the noise for a queue, and settles near a fifth of the load.
 - The slowest simulated links pass their tests by a few points, and about one seed in twelve would fail.
 - A partition's limit also refuses requests that do not name that partition.
+
+## The whole workload on one machine
+
+`overload.json` with `--row-reuse on` on 32 idle cores, in three alternating pairs of 751835ba and bdec754c. **All six runs failed** the limit of 0.1%, and the ranges overlap, so they show no gain. No score was wrong.
+
+| | before | after |
+| --- | --- | --- |
+| Neither answered nor refused in time | 3.5%, 4.9%, 3.9% | 4.0%, 1.9%, 3.7% |
+| Complete per second in the burst | 676, 505, 601 | 648, 874, 711 |
