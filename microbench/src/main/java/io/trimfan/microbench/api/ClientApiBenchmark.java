@@ -45,7 +45,7 @@ import java.util.stream.LongStream;
  * Sends the main benchmark's request at a fixed rate, and prints the CPU time (kernel included) and the allocation per call
  * of the server's threads. It is not a JMH benchmark, because a closed loop would hide the cost of wake-ups.
  *
- * <p>Arguments: {@code grpc|json|stub}, {@code answer|refuse}, calls per second, and optionally a credentials file,
+ * <p>Arguments: {@code grpc|json|stub}, {@code answer|rank|refuse}, calls per second, and optionally a credentials file,
  * whose TLS settings apply to {@code grpc}.
  */
 public final class ClientApiBenchmark {
@@ -58,11 +58,11 @@ public final class ClientApiBenchmark {
     private ClientApiBenchmark() {}
 
     public static void main(String[] arguments) throws IOException {
-        checkArgument(arguments.length >= 3, "expected: grpc|json|stub answer|refuse RATE [CREDENTIALS_FILE]");
+        checkArgument(arguments.length >= 3, "expected: grpc|json|stub answer|rank|refuse RATE [CREDENTIALS_FILE]");
         boolean overloaded = arguments[1].equals("refuse");
         int rate = Integer.parseInt(arguments[2]);
         Credentials credentials = Credentials.load(arguments.length > 3 ? Path.of(arguments[3]) : null);
-        ConstantScoringService service = new ConstantScoringService(overloaded);
+        ConstantScoringService service = new ConstantScoringService(overloaded, arguments[1].equals("rank"));
         int port = arguments[0].equals("stub")
                 ? GeneratedStubService.startServer(service)
                 : startApiServer(service, credentials);

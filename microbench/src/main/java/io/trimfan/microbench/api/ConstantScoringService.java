@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ConstantScoringService implements ScoringService {
     private static final int CANDIDATE_COUNT = 900;
     private static final int PARTITION_COUNT = 40;
+    private static final int MODEL_COUNT = 14;
 
     private record FreePermit(long admissionNanos) implements Permit {
         @Override
@@ -48,7 +49,8 @@ final class ConstantScoringService implements ScoringService {
     private final Catalog catalog;
     private final boolean overloaded;
 
-    ConstantScoringService(boolean overloaded) {
+    /** If {@code requestsRanking}, the query blends all models with equal weights. */
+    ConstantScoringService(boolean overloaded, boolean requestsRanking) {
         this.overloaded = overloaded;
         catalog = Catalog.of(Stream.concat(
                         IntStream.range(0, 20)
@@ -68,14 +70,31 @@ final class ConstantScoringService implements ScoringService {
         }
         SplittableRandom random = new SplittableRandom(1);
         long[] ids = random.longs(CANDIDATE_COUNT).toArray();
-        query = new ScoreQuery(1, ids, features.build(), ScoreQuery.DEFAULT_TIMEOUT, List.of(), List.of());
+        List<String> models = IntStream.range(0, MODEL_COUNT)
+                .mapToObj(index -> "model-" + index)
+                .toList();
+        query = new ScoreQuery(
+                1,
+                ids,
+                features.build(),
+                ScoreQuery.DEFAULT_TIMEOUT,
+                List.of(),
+                List.of(),
+                requestsRanking ? models : List.of(),
+                false);
 
         List<PartitionResult> partitions = new ArrayList<>();
         for (int index = 0; index < PARTITION_COUNT; index++) {
             float[] scores = Floats.toArray(
                     Stream.generate(random::nextGaussian).limit(CANDIDATE_COUNT).toList());
             partitions.add(new PartitionResult(
-                    "p" + index, "model", "1", catalog.getUnionSignature(), "p" + index + "-0", scores, List.of()));
+                    "p" + index,
+                    models.get(index % MODEL_COUNT),
+                    "1",
+                    catalog.getUnionSignature(),
+                    "p" + index + "-0",
+                    scores,
+                    List.of()));
         }
         Row[] rows = random.longs(CANDIDATE_COUNT, 1, Long.MAX_VALUE)
                 .mapToObj(revision -> Row.of(revision, List.of()))
