@@ -20,7 +20,7 @@ A later epoch on one member was enough at first, to cover two returning disks. T
 [K441](k441-minority-archives-intact-registry-logs.md). Two earlier disks beside one restored disk look exactly like two current disks
 beside one from an abandoned restore, so no rule is right for both.
 
-**Test.** `ReturningRegistryDiskTest` and `ClusterStatusTest`.
+**Test.** `ReturningRegistryDiskTest` and `MemberLogStatusTest`.
 
 **Cost.** A member that missed the start of an epoch copies the whole registry, and keeps its archived log. Members poll for their epoch
 five times a second, so it is unprotected if they die within that interval and an earlier disk then returns. Members of an earlier release

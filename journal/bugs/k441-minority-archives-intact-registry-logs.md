@@ -10,6 +10,6 @@ start without the volumes begins one by itself.
 **Fix.** Only a quorum's later epoch supersedes a log with content, and another cluster never does. An archive no longer replaces an earlier
 one.
 
-**Test.** `ClusterStatusTest`.
+**Test.** `MemberLogStatusTest`.
 
 **Cost.** Members of two clusters with content wait for an operator.

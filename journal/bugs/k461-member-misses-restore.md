@@ -8,7 +8,7 @@ temporary cluster ID.
 
 **Fix.** A log without a partition is archived once a quorum has another cluster with content and a later epoch.
 
-**Test.** `ClusterStatusTest.logThatEndsDuringARestoreIsSupersededByTheRestoredQuorum`.
+**Test.** `MemberLogStatusTest.logThatEndsDuringARestoreIsSupersededByTheRestoredQuorum`.
 
 **Cost.** A real registry that has no partition yet is archived like that, too. A member that missed a restore after a `partition add` waits
 until it is emptied.

@@ -7,7 +7,7 @@ abandoned restore, or returned while another member was paused. Release 0.2.0 ha
 
 **Fix.** A member also archives its log if a serving member is in any other epoch of its cluster.
 
-**Test.** `ClusterStatusTest.logMayDivergeFromAQuorumInAnyOtherEpochOfItsCluster`.
+**Test.** `MemberLogStatusTest.logMayDivergeFromAQuorumInAnyOtherEpochOfItsCluster`.
 
 **Cost.** None beyond that of [K323](k323-lost-registry-disk-returns.md). Without a leader, the election decides, as in
 [K463](k463-two-registry-disks-return.md).

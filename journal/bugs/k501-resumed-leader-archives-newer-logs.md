@@ -8,6 +8,6 @@ briefly still reports that it serves.
 
 **Fix.** An earlier epoch needs a serving majority. Beside a single such member, the log is kept and its member waits.
 
-**Test.** `ClusterStatusTest.earlierEpochReplacesALogOnlyIfAMajorityServesIt`.
+**Test.** `MemberLogStatusTest.earlierEpochReplacesALogOnlyIfAMajorityServesIt`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ first was emptied. Nothing was lost. It is the price of [K421](k421-empty-regist
 **Fix.** None. Archiving such a log was built, and lost three intact disks ([K441](k441-minority-archives-intact-registry-logs.md)). The
 restore would have to record which cluster it replaces.
 
-**Test.** `ClusterStatusTest.logWithAPartitionThatMissedARestoreIsSuperseded`, expected to fail.
+**Test.** `MemberLogStatusTest.logWithAPartitionThatMissedARestoreIsSuperseded`, expected to fail.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param terms one per feature of {@code signature}, at the same index
  */
-public record LinearModel(Signature signature, float bias, List<Term> terms, Link link) implements Model {
+public record LinearModel(Signature signature, float bias, List<Term> terms, OutputLink link) implements Model {
     /**
      * A scalar or vector adds {@code weight * (float) value} per element, and every element of a null value is
      * {@code nullValue}. A list adds {@link #getBucketWeight} per ID, and a null list adds {@code nullValue}.
@@ -51,6 +51,6 @@ public record LinearModel(Signature signature, float bias, List<Term> terms, Lin
 
     @Override
     public LinearModel withoutLink() {
-        return new LinearModel(signature, bias, terms, Link.IDENTITY);
+        return new LinearModel(signature, bias, terms, OutputLink.IDENTITY);
     }
 }

@@ -35,7 +35,7 @@ public final class Network implements Model {
 
     @Override
     public String getLinkName() {
-        return Link.Function.IDENTITY.toString();
+        return OutputLink.Function.IDENTITY.toString();
     }
 
     @Override

@@ -23,7 +23,7 @@ public record TreeEnsemble(
         List<TreeInput> inputs,
         double baseScore,
         List<TreeNode> trees,
-        Link link)
+        OutputLink link)
         implements Model {
     /** Importers refuse a model with more splits and leaves. */
     public static final int MAX_NODE_COUNT = 8_000_000;
@@ -45,6 +45,6 @@ public record TreeEnsemble(
 
     @Override
     public TreeEnsemble withoutLink() {
-        return new TreeEnsemble(signature, precision, inputs, baseScore, trees, Link.IDENTITY);
+        return new TreeEnsemble(signature, precision, inputs, baseScore, trees, OutputLink.IDENTITY);
     }
 }

@@ -13,11 +13,11 @@ import io.trimfan.publisher.source.FeedLog;
 import io.trimfan.publisher.source.SourceContext;
 import io.trimfan.publisher.source.StoreFeed;
 import io.trimfan.publisher.source.StoreFollower;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import io.trimfan.stream.subscriber.PublisherDirectory;
 import io.trimfan.stream.subscriber.Subscriber;
-import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.transport.Connector;
 import io.trimfan.transport.LinkListener;
@@ -53,7 +53,7 @@ public final class PublisherEngine {
     private final SplittableRandom random;
     private final long instanceId;
     private final Consumer<RuntimeException> failureHandler;
-    private final RowTable table = new RowTable();
+    private final PublishedRowTable table = new PublishedRowTable();
     private final ResidentSet residentSet;
     private final SourceContext source;
     private final StreamServer server;
@@ -99,7 +99,7 @@ public final class PublisherEngine {
                 table,
                 settings.credentials(),
                 settings.senders(),
-                new PublisherStatus(instanceId, false, false, false, History.EMPTY, ""),
+                new PublisherStatus(instanceId, false, false, false, EpochHistory.EMPTY, ""),
                 residentSet,
                 meterRegistry);
         directory =

@@ -9,9 +9,9 @@ import io.trimfan.node.Role;
 import io.trimfan.publisher.SimulatedNetwork.Node;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.subscriber.SubscriberState;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
-import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
@@ -72,7 +72,7 @@ final class AuthenticationTest {
     @Test
     void impostorAtAPublishersAddressGetsNoTokenAndNoSubscription() {
         Node node = cluster.network.new Node(cluster.addresses.getFirst());
-        History history = History.EMPTY.appendEpoch(new History.Epoch(9, 9, 0));
+        EpochHistory history = EpochHistory.EMPTY.appendEpoch(new EpochHistory.Epoch(9, 9, 0));
         node.listenerFactory = () -> createPeer(_ -> {}, (link, reader) -> {
             // Returning the subscriber's own proof must not work either.
             new WireWriter()

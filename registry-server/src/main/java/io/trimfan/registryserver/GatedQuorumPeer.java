@@ -49,7 +49,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     private final CompletableFuture<GatedQuorumPeer> started = new CompletableFuture<>();
     private final AtomicLong electionCount = new AtomicLong();
     private volatile long electionZxid; // Other threads must not read the database, which synchronization replaces.
-    private volatile ClusterStatus clusterStatus;
+    private volatile MemberLogStatus clusterStatus;
     private volatile long creationMillis;
     private volatile boolean isVerified;
     private volatile boolean mayVote;
@@ -62,7 +62,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         this.options = options;
         this.statusExchange = statusExchange;
         this.override = override;
-        clusterStatus = ClusterStatus.createEmpty(options.id());
+        clusterStatus = MemberLogStatus.createEmpty(options.id());
     }
 
     /** Completes once the database is loaded and the client port is open. */
@@ -87,7 +87,7 @@ final class GatedQuorumPeer extends QuorumPeer {
         }
     }
 
-    ClusterStatus getClusterStatus() {
+    MemberLogStatus getClusterStatus() {
         return clusterStatus;
     }
 
@@ -96,7 +96,7 @@ final class GatedQuorumPeer extends QuorumPeer {
     }
 
     /** The arguments describe what a quorum serves. */
-    void recordCommittedCluster(ClusterStatus status, long servedCreationMillis) throws IOException {
+    void recordCommittedCluster(MemberLogStatus status, long servedCreationMillis) throws IOException {
         creationMillis = servedCreationMillis;
         new CommittedClusterFile(options.dataDirectory()).writeRecord(status.cluster());
         clusterStatus = status.withCommitted(true);
@@ -166,7 +166,8 @@ final class GatedQuorumPeer extends QuorumPeer {
     private void readLogPosition() {
         electionZxid = super.getLastLoggedZxid();
         creationMillis = LogOrigin.readCreationMillis(getZkDb().getDataTree());
-        ClusterStatus logged = ClusterStatus.readStatus(options.id(), getZkDb().getDataTree());
+        MemberLogStatus logged =
+                MemberLogStatus.readStatus(options.id(), getZkDb().getDataTree());
         try {
             clusterStatus = logged.withCommitted(
                     new CommittedClusterFile(options.dataDirectory()).containsRecord(logged.cluster()));
@@ -230,13 +231,13 @@ final class GatedQuorumPeer extends QuorumPeer {
     private Decision evaluateGate() {
         MemberStatus self = getMemberStatus();
         List<MemberStatus> reachable = new ArrayList<>();
-        List<ClusterStatus> clusters = new ArrayList<>();
+        List<MemberLogStatus> clusters = new ArrayList<>();
         List<LogOrigin> origins = new ArrayList<>();
         List<Integer> unreachableIds = new ArrayList<>();
-        List<ClusterStatus> servingClusters = new ArrayList<>();
+        List<MemberLogStatus> servingClusters = new ArrayList<>();
         for (int memberId = 1; memberId <= options.members().size(); memberId++) {
             MemberStatus status = memberId == self.id() ? self : statusExchange.fetchStatus(memberId);
-            ClusterStatus cluster = memberId == self.id() || status == null
+            MemberLogStatus cluster = memberId == self.id() || status == null
                     ? clusterStatus
                     : statusExchange.fetchClusterStatus(memberId);
             LogOrigin origin =
@@ -262,7 +263,7 @@ final class GatedQuorumPeer extends QuorumPeer {
             return Decision.WAIT;
         }
         boolean mayCreate = origins.stream().anyMatch(LogOrigin::creationRequested)
-                && clusters.stream().noneMatch(ClusterStatus::hasCluster);
+                && clusters.stream().noneMatch(MemberLogStatus::hasCluster);
         Decision decision =
                 VotingGate.makeDecision(self, reachable, options.members().size(), mayCreate);
         if (decision == Decision.WAIT && !mayCreate) {
@@ -297,10 +298,10 @@ final class GatedQuorumPeer extends QuorumPeer {
 
     /** A member of another cluster, or with an unrelated log, may lead or win the election, unless this member's log has a leader. */
     private boolean isBlockedByOtherCluster(
-            List<MemberStatus> reachable, List<ClusterStatus> clusters, List<LogOrigin> origins) {
+            List<MemberStatus> reachable, List<MemberLogStatus> clusters, List<LogOrigin> origins) {
         LogOrigin ownOrigin = getOrigin();
         List<Integer> conflictingIds = Stream.concat(
-                        clusters.stream().filter(clusterStatus::conflictsWith).map(ClusterStatus::id),
+                        clusters.stream().filter(clusterStatus::conflictsWith).map(MemberLogStatus::id),
                         origins.stream()
                                 .filter(other -> clusterStatus.hasContent() && ownOrigin.isUnrelatedTo(other))
                                 .map(LogOrigin::id))

@@ -179,8 +179,8 @@ public final class RegistryServer implements AutoCloseable {
         if (server == null) {
             return;
         }
-        ClusterStatus status =
-                ClusterStatus.readStatus(options.id(), server.getZKDatabase().getDataTree());
+        MemberLogStatus status =
+                MemberLogStatus.readStatus(options.id(), server.getZKDatabase().getDataTree());
         if (!status.hasCluster() || status.withCommitted(true).equals(peer.getClusterStatus())) {
             return;
         }

@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges {@link MemberStatus}, {@link ClusterStatus} and {@link LogOrigin} over the admin ports, which are unauthenticated. So a response carries an HMAC of the
+ * Exchanges {@link MemberStatus}, {@link MemberLogStatus} and {@link LogOrigin} over the admin ports, which are unauthenticated. So a response carries an HMAC of the
  * request's nonce and the status, keyed by the admin token. A member refuses a response with an unknown key, so
  * each release adds an endpoint instead.
  */
@@ -57,11 +57,11 @@ final class StatusExchange {
 
     /** As {@link #fetchStatus}. A member of an earlier release has no such endpoint, and supersedes no log. */
     @Nullable
-    ClusterStatus fetchClusterStatus(int memberId) {
+    MemberLogStatus fetchClusterStatus(int memberId) {
         try {
-            return fetchVerified(memberId, CLUSTER_PATH, ClusterStatus.class, ClusterStatus::id);
+            return fetchVerified(memberId, CLUSTER_PATH, MemberLogStatus.class, MemberLogStatus::id);
         } catch (FileNotFoundException _) {
-            return ClusterStatus.createEmpty(memberId);
+            return MemberLogStatus.createEmpty(memberId);
         } catch (IOException | TrimfanException _) {
             return null;
         }

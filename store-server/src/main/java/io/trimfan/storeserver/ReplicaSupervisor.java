@@ -13,7 +13,7 @@ import io.trimfan.storeserver.config.StoreNodeOptions;
 import io.trimfan.storeserver.peer.PeerClient;
 import io.trimfan.storeserver.raft.AppliedIndexFile;
 import io.trimfan.storeserver.raft.DivergedReplicaException;
-import io.trimfan.storeserver.raft.PeerMonitor;
+import io.trimfan.storeserver.raft.PeerPoller;
 import io.trimfan.storeserver.raft.PeerState;
 import io.trimfan.storeserver.raft.RaftReplica;
 import io.trimfan.storeserver.raft.ReplicaEvents;
@@ -52,7 +52,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final LongSupplier freeBytes;
     private final PeerClient peers;
     private final ReplicaEvents events;
-    private final PeerMonitor monitor;
+    private final PeerPoller monitor;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final RateLimiter emptyDiskLogLimiter = RateLimiter.create(1.0 / 60);
     private final AtomicLong generation = new AtomicLong();
@@ -88,7 +88,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.freeBytes = freeBytes;
         this.peers = peers;
         this.events = events;
-        monitor = new PeerMonitor(
+        monitor = new PeerPoller(
                 options, peers, events, new ShardClock(options.self().id(), wallClock));
     }
 
@@ -229,7 +229,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         return generation.get();
     }
 
-    PeerMonitor getMonitor() {
+    PeerPoller getMonitor() {
         return monitor;
     }
 

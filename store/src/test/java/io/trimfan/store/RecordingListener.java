@@ -17,11 +17,11 @@ import java.util.Set;
 
 /** Records a change feed, and tells what it has proven about a candidate. */
 public final class RecordingListener implements ChangeListener {
-    private record Proof(int shard, long fromNanos, long toNanos) {}
+    private record ProvenInterval(int shard, long fromNanos, long toNanos) {}
 
     private final Map<Scope, Set<Long>> changedIds =
             Map.of(Scope.USER, new HashSet<>(), Scope.CANDIDATE, new HashSet<>());
-    private final List<Proof> proofs = new ArrayList<>();
+    private final List<ProvenInterval> proofs = new ArrayList<>();
     private final List<RowTransition> transitions = new ArrayList<>();
     private final int shardCount;
 
@@ -48,7 +48,7 @@ public final class RecordingListener implements ChangeListener {
 
     @Override
     public synchronized void onProof(int shard, long fromNanos, long toNanos) {
-        proofs.add(new Proof(shard, fromNanos, toNanos));
+        proofs.add(new ProvenInterval(shard, fromNanos, toNanos));
     }
 
     public synchronized Set<Long> getChangedIds(Scope scope) {
@@ -68,7 +68,7 @@ public final class RecordingListener implements ChangeListener {
     /** Whether the proofs for the candidate's shard leave no gap between the two times. */
     public boolean isCovered(long id, long fromNanos, long toNanos) {
         long reachedNanos = fromNanos;
-        for (Proof proof : listProofs(id)) {
+        for (ProvenInterval proof : listProofs(id)) {
             if (proof.fromNanos <= reachedNanos) {
                 reachedNanos = Math.max(reachedNanos, proof.toNanos);
             }
@@ -81,10 +81,10 @@ public final class RecordingListener implements ChangeListener {
         await().atMost(ValkeyServer.TIMEOUT).until(() -> isCovered(id, fromNanos, nowNanos));
     }
 
-    private synchronized List<Proof> listProofs(long id) {
+    private synchronized List<ProvenInterval> listProofs(long id) {
         return proofs.stream()
                 .filter(proof -> proof.shard == new EntityKey(Scope.CANDIDATE, id).computeShard(shardCount))
-                .sorted(Comparator.comparingLong(Proof::toNanos))
+                .sorted(Comparator.comparingLong(ProvenInterval::toNanos))
                 .toList();
     }
 }

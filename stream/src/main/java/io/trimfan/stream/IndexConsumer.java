@@ -2,8 +2,8 @@ package io.trimfan.stream;
 
 import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.SubscriberState;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
-import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.IndexCodec;
 import io.trimfan.stream.wire.Progress;
 import io.trimfan.stream.wire.ShapeCodec;
@@ -32,7 +32,7 @@ final class IndexConsumer implements StreamConsumer {
     }
 
     @Override
-    public SubscriptionRequest startConnection(History history) {
+    public SubscriptionRequest startConnection(EpochHistory history) {
         shapes.startConnection();
         state.adoptHistory(history);
         return state.createRequest(

@@ -9,8 +9,8 @@ import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.SubscriberState;
 import io.trimfan.stream.wire.BlockHeader;
 import io.trimfan.stream.wire.EntryReader;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
-import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.Position;
 import io.trimfan.stream.wire.Progress;
 import io.trimfan.stream.wire.RelayOffer;
@@ -139,7 +139,7 @@ final class RowConsumer implements StreamConsumer {
     }
 
     @Override
-    public SubscriptionRequest startConnection(History history) {
+    public SubscriptionRequest startConnection(EpochHistory history) {
         hasEndedBatch &= history.equals(state.getHistory());
         state.adoptHistory(history);
         byteLimit = getByteAllowance();

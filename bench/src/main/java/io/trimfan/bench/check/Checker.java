@@ -28,16 +28,16 @@ public final class Checker {
     final Trial trial;
     final Dataset dataset;
     final RequestGenerator requests;
-    final RowIndex rows;
+    final RowRevisionIndex rows;
     final VersionTimeline timeline;
 
     /** The periods in which rows may be as old as {@link Trial#PROPAGATION_LIMIT_SECONDS}. */
     final List<Interval> disturbances;
 
-    final RowBlock.Layout layout;
+    final GeneratedRowBlock.Layout layout;
 
     @SuppressWarnings("ThreadLocalUsage") // The blocks belong to this layout, and to threads that end with the check.
-    final ThreadLocal<RowBlock> blocks;
+    final ThreadLocal<GeneratedRowBlock> blocks;
     /** By model index and version. */
     final Table<Integer, String, ReferenceModel> models;
 
@@ -46,7 +46,7 @@ public final class Checker {
         History history = trial.history();
         dataset = new Dataset(trial.workload());
         requests = new RequestGenerator(trial.workload(), history.trialCount() - 1);
-        rows = new RowIndex(trial.workload(), history.writes());
+        rows = new RowRevisionIndex(trial.workload(), history.writes());
         timeline = new VersionTimeline(history.steps(), trial.faults());
 
         disturbances = Stream.concat(trial.faults().stream(), trial.listOverloadPhases().stream())
@@ -55,8 +55,8 @@ public final class Checker {
         ModelGenerator generator = new ModelGenerator(dataset);
         List<GeneratedFeature> features = new ArrayList<>(dataset.getFeatures());
         history.versions().forEach(derivation -> features.addAll(generator.deriveVersion(derivation)));
-        layout = new RowBlock.Layout(features);
-        blocks = ThreadLocal.withInitial(() -> new RowBlock(layout));
+        layout = new GeneratedRowBlock.Layout(features);
+        blocks = ThreadLocal.withInitial(() -> new GeneratedRowBlock(layout));
         models = ImmutableTable.copyOf(
                 Tables.transformValues(generator.copyVersions(), spec -> new ReferenceModel(spec, layout)));
     }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
-import io.trimfan.bench.check.RowBlock.Group;
-import io.trimfan.bench.check.RowIndex.RowVersion;
+import io.trimfan.bench.check.GeneratedRowBlock.Group;
+import io.trimfan.bench.check.RowRevisionIndex.RowVersion;
 import io.trimfan.bench.generator.Dataset;
 import io.trimfan.bench.generator.GeneratedRequest;
 import io.trimfan.core.feature.Feature;
@@ -34,7 +34,7 @@ final class ExpectedScores {
     private final GeneratedRequest request;
     private final @Nullable RowVersion userRow;
     private final List<@Nullable RowVersion> candidateRows;
-    private final RowBlock block;
+    private final GeneratedRowBlock block;
     private final BitSet[] absentRowsByGroup;
     private final Map<ReferenceModel, Expectation> expectations;
     private long unionBits;
@@ -42,8 +42,8 @@ final class ExpectedScores {
     /** Overwrites {@code block}. A null row is one for which the response names no revision. */
     ExpectedScores(
             Dataset dataset,
-            RowBlock.Layout layout,
-            RowBlock block,
+            GeneratedRowBlock.Layout layout,
+            GeneratedRowBlock block,
             Set<ReferenceModel> models,
             GeneratedRequest request,
             @Nullable RowVersion userRow,
@@ -71,8 +71,8 @@ final class ExpectedScores {
             }
             expectation.requiredBits = countRequiredBits(model, false, new BitSet());
         });
-        for (int first = 0; first < candidateRows.size(); first += RowBlock.MAX_ROW_COUNT) {
-            scoreBlock(groups, first, Math.min(RowBlock.MAX_ROW_COUNT, candidateRows.size() - first));
+        for (int first = 0; first < candidateRows.size(); first += GeneratedRowBlock.MAX_ROW_COUNT) {
+            scoreBlock(groups, first, Math.min(GeneratedRowBlock.MAX_ROW_COUNT, candidateRows.size() - first));
         }
     }
 

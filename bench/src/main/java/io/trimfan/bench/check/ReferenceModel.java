@@ -19,9 +19,9 @@ final class ReferenceModel {
     private final List<String> outputNames;
     private final Signature signature;
     private final String signatureId;
-    private final List<RowBlock.Group> groups;
+    private final List<GeneratedRowBlock.Group> groups;
 
-    ReferenceModel(ModelSpec spec, RowBlock.Layout layout) {
+    ReferenceModel(ModelSpec spec, GeneratedRowBlock.Layout layout) {
         scorers = switch (spec) {
             case LinearSpec linear -> List.of(new ScalarLinearScorer(linear, layout));
             case TreeSpec trees ->
@@ -34,10 +34,10 @@ final class ReferenceModel {
                 .toList();
         signature = spec.getSignature();
         signatureId = signature.getId().toString();
-        Set<RowBlock.Slot> readSlots =
+        Set<GeneratedRowBlock.Slot> readSlots =
                 signature.getFeatures().stream().map(layout::getSlot).collect(toSet());
         groups = layout.getGroups().stream()
-                .map(group -> new RowBlock.Group(
+                .map(group -> new GeneratedRowBlock.Group(
                         group.index(),
                         group.scope(),
                         group.name(),
@@ -85,7 +85,7 @@ final class ReferenceModel {
     }
 
     /** Returns the groups that the model reads, each with only the slots that it reads. */
-    List<RowBlock.Group> getGroups() {
+    List<GeneratedRowBlock.Group> getGroups() {
         return groups;
     }
 }

@@ -10,7 +10,7 @@ import io.trimfan.api.v1.Output;
 import io.trimfan.api.v1.PartitionResult;
 import io.trimfan.api.v1.ScoreResponse;
 import io.trimfan.api.v1.UnscoredCandidate;
-import io.trimfan.bench.check.RowIndex.RowVersion;
+import io.trimfan.bench.check.RowRevisionIndex.RowVersion;
 import io.trimfan.bench.driver.Cause;
 import io.trimfan.bench.driver.Exchange;
 import io.trimfan.bench.driver.ResponseDigest.ScoreChecksum;

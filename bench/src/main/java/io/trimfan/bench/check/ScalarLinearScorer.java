@@ -7,13 +7,13 @@ import java.util.List;
 
 /** Adds a linear model's products one by one, in canonical feature order. */
 final class ScalarLinearScorer implements ScalarScorer {
-    private record Term(RowBlock.Slot slot, LinearSpec.Term spec) {}
+    private record Term(GeneratedRowBlock.Slot slot, LinearSpec.Term spec) {}
 
     private final float bias;
     private final List<Term> requestTerms = new ArrayList<>();
     private final List<Term> candidateTerms = new ArrayList<>();
 
-    ScalarLinearScorer(LinearSpec spec, RowBlock.Layout layout) {
+    ScalarLinearScorer(LinearSpec spec, GeneratedRowBlock.Layout layout) {
         bias = spec.bias();
         for (LinearSpec.Term term : spec.terms()) {
             Feature definition = term.feature().getDefinition();
@@ -23,18 +23,18 @@ final class ScalarLinearScorer implements ScalarScorer {
     }
 
     @Override
-    public float computePrefix(RowBlock block) {
+    public float computePrefix(GeneratedRowBlock block) {
         float[] sum = {bias};
         addTerms(requestTerms, block, sum);
         return sum[0];
     }
 
     @Override
-    public void addTerms(RowBlock block, float[] sums) {
+    public void addTerms(GeneratedRowBlock block, float[] sums) {
         addTerms(candidateTerms, block, sums);
     }
 
-    private static void addTerms(List<Term> terms, RowBlock block, float[] sums) {
+    private static void addTerms(List<Term> terms, GeneratedRowBlock block, float[] sums) {
         float[] scratch = new float[sums.length];
         for (Term term : terms) {
             if (term.spec().feature().getDefinition().list()) {
@@ -45,7 +45,7 @@ final class ScalarLinearScorer implements ScalarScorer {
         }
     }
 
-    private static void addProducts(Term term, RowBlock block, float[] sums, float[] scratch) {
+    private static void addProducts(Term term, GeneratedRowBlock block, float[] sums, float[] scratch) {
         int[] nonNullRows = block.getNonNullRows(term.slot());
         float[] weights = term.spec().weights();
         for (int element = 0; element < weights.length; element++) {
@@ -70,7 +70,7 @@ final class ScalarLinearScorer implements ScalarScorer {
         }
     }
 
-    private static void addBucketWeights(Term term, RowBlock block, float[] sums) {
+    private static void addBucketWeights(Term term, GeneratedRowBlock block, float[] sums) {
         float[] weights = term.spec().weights();
         for (int row = 0; row < sums.length; row++) {
             long[] list = block.getList(term.slot(), row);

@@ -11,13 +11,14 @@ import java.util.Arrays;
  * leave its default direction, so it never visits a null.
  */
 final class ScalarTreeScorer implements ScalarScorer {
-    private record Split(RowBlock.Slot slot, int column, boolean perCandidate, float threshold, boolean defaultLeft) {}
+    private record Split(
+            GeneratedRowBlock.Slot slot, int column, boolean perCandidate, float threshold, boolean defaultLeft) {}
 
     private final float baseScore;
     private final Split[][] splitsByTree;
     private final float[][] leavesByTree;
 
-    ScalarTreeScorer(TreeSpec spec, RowBlock.Layout layout) {
+    ScalarTreeScorer(TreeSpec spec, GeneratedRowBlock.Layout layout) {
         baseScore = spec.baseScore();
         splitsByTree = spec.trees().stream()
                 .map(tree -> tree.splits().stream()
@@ -28,9 +29,9 @@ final class ScalarTreeScorer implements ScalarScorer {
                 spec.trees().stream().map(tree -> Floats.toArray(tree.leaves())).toArray(float[][]::new);
     }
 
-    private static Split locateSplit(TreeSpec.Split split, RowBlock.Layout layout) {
+    private static Split locateSplit(TreeSpec.Split split, GeneratedRowBlock.Layout layout) {
         Feature feature = split.feature().getDefinition();
-        RowBlock.Slot slot = layout.getSlot(feature);
+        GeneratedRowBlock.Slot slot = layout.getSlot(feature);
         return new Split(
                 slot,
                 slot.firstColumn() + split.elementIndex(),
@@ -40,12 +41,12 @@ final class ScalarTreeScorer implements ScalarScorer {
     }
 
     @Override
-    public float computePrefix(RowBlock block) {
+    public float computePrefix(GeneratedRowBlock block) {
         return baseScore;
     }
 
     @Override
-    public void addTerms(RowBlock block, float[] sums) {
+    public void addTerms(GeneratedRowBlock block, float[] sums) {
         int[] labelByRow = new int[sums.length];
         for (int tree = 0; tree < splitsByTree.length; tree++) {
             float[] leafByLabel = new float[splitsByTree[tree].length + leavesByTree[tree].length];
@@ -58,7 +59,8 @@ final class ScalarTreeScorer implements ScalarScorer {
     }
 
     /** Takes the rows with {@code label} from {@code node} down to their leaves. A new label is a node's index. */
-    private void visitNode(int tree, int node, int label, RowBlock block, int[] labelByRow, float[] leafByLabel) {
+    private void visitNode(
+            int tree, int node, int label, GeneratedRowBlock block, int[] labelByRow, float[] leafByLabel) {
         Split[] splits = splitsByTree[tree];
         if (node >= splits.length) {
             leafByLabel[label] = leavesByTree[tree][node - splits.length];

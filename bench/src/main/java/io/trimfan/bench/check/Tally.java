@@ -36,7 +36,7 @@ public record Tally(
         Map<String, Long> requiredBytesByPartition,
         Map<String, Long> scoreCountByLeaf,
         Map<String, Double> secondsByRollback,
-        Map<String, Map<String, VersionCounts>> countsByModelAndVersion,
+        Map<String, Map<String, VersionTickCounts>> countsByModelAndVersion,
         Map<Period, Double> rowAges,
         StageHistogram stages,
         List<DriverCounts> drivers) {
@@ -103,10 +103,10 @@ public record Tally(
     }
 
     /** Returns the version's counts, which this call adds if there are none. */
-    public VersionCounts getVersionCounts(String model, String version) {
+    public VersionTickCounts getVersionCounts(String model, String version) {
         return countsByModelAndVersion
                 .computeIfAbsent(model, _ -> new HashMap<>())
-                .computeIfAbsent(version, _ -> VersionCounts.createEmpty());
+                .computeIfAbsent(version, _ -> VersionTickCounts.createEmpty());
     }
 
     public long countViolations(Violation violation) {

@@ -1,6 +1,6 @@
 package io.trimfan.bench.report;
 
-import static io.trimfan.bench.check.VersionCounts.TICKS_PER_SECOND;
+import static io.trimfan.bench.check.VersionTickCounts.TICKS_PER_SECOND;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -8,7 +8,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.trimfan.bench.check.Tally;
-import io.trimfan.bench.check.VersionCounts;
+import io.trimfan.bench.check.VersionTickCounts;
 import io.trimfan.bench.history.Interval;
 import io.trimfan.bench.history.RolloutOutcome;
 import io.trimfan.bench.history.Trial;
@@ -105,9 +105,9 @@ final class RolloutAudit {
 
     /** Returns the time from the canary's first result to its last one as a canary, less the gaps in which only other versions scored. */
     private double computeScoringSeconds(RolloutOutcome outcome, String version) {
-        Map<String, VersionCounts> countsByVersion = tally.countsByModelAndVersion()
+        Map<String, VersionTickCounts> countsByVersion = tally.countsByModelAndVersion()
                 .getOrDefault(outcome.step().deployment().model(), Map.of());
-        VersionCounts canary = countsByVersion.getOrDefault(version, VersionCounts.createEmpty());
+        VersionTickCounts canary = countsByVersion.getOrDefault(version, VersionTickCounts.createEmpty());
         int endTick = findNextOutcome(outcome)
                 .map(next -> (int) ((next.step().firstAttemptAt() - trial.origin()) * TICKS_PER_SECOND))
                 .orElse(Integer.MAX_VALUE);
@@ -121,7 +121,7 @@ final class RolloutAudit {
         return (double) tickCount / TICKS_PER_SECOND;
     }
 
-    private static boolean isGap(Collection<VersionCounts> versions, int startTick, int endTick) {
+    private static boolean isGap(Collection<VersionTickCounts> versions, int startTick, int endTick) {
         return endTick - startTick >= TICKS_PER_SECOND
                 && versions.stream()
                                 .mapToLong(version -> version.countResults(startTick, endTick))

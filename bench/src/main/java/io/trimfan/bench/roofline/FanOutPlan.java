@@ -46,8 +46,8 @@ public record FanOutPlan(
                     "rates=%s, step_seconds=%s, subset_size=%d, frame_bytes=%d and reply_bytes=%d must all be positive",
                     rates, stepSeconds, subsetSize, frameBytes, replyBytes);
         }
-        if (spinMicros < 0 || spinMicros > Handshake.MAX_SPIN_MICROS) {
-            throw invalidArgument("spin_micros=%d, expected 0 to %d", spinMicros, Handshake.MAX_SPIN_MICROS);
+        if (spinMicros < 0 || spinMicros > RooflineHandshake.MAX_SPIN_MICROS) {
+            throw invalidArgument("spin_micros=%d, expected 0 to %d", spinMicros, RooflineHandshake.MAX_SPIN_MICROS);
         }
     }
 

@@ -35,7 +35,7 @@ public final class FanOutRoot implements AutoCloseable {
                 threadCount, new DefaultThreadFactory("worker", true), EpollIoHandler.newFactory());
     }
 
-    /** Takes part in the measurement of the {@link FanOut} at {@code leaderAddress}, under the name {@code host}. */
+    /** Takes part in the measurement of the {@link FanOutCoordinator} at {@code leaderAddress}, under the name {@code host}. */
     public static void joinMeasurement(HostAndPort leaderAddress, String host, Credentials credentials) {
         try (DriverGroupClient leader = new DriverGroupClient(leaderAddress, credentials)) {
             Assignment assignment = leader.joinGroup(Assignment.class);

@@ -96,7 +96,7 @@ final class FanOutWorker {
         this.eventLoop = eventLoop;
         this.plan = plan;
         payload = Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(plan.frameBytes()));
-        Handshake handshake = new Handshake(plan.frameBytes(), plan.replyBytes(), plan.spinMicros());
+        RooflineHandshake handshake = new RooflineHandshake(plan.frameBytes(), plan.replyBytes(), plan.spinMicros());
         for (List<String> addresses : addressesByPartition) {
             List<Replica> replicas = new ArrayList<>();
             for (String address : addresses) {

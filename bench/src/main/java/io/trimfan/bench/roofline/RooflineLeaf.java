@@ -65,10 +65,10 @@ public final class RooflineLeaf {
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-            if (input.readableBytes() < Handshake.SIZE) {
+            if (input.readableBytes() < RooflineHandshake.SIZE) {
                 return;
             }
-            Handshake handshake = Handshake.decode(input, credentials);
+            RooflineHandshake handshake = RooflineHandshake.decode(input, credentials);
             if (handshake == null) {
                 input.clear();
                 var _ = context.close();

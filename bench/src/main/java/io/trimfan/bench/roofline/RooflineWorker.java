@@ -31,7 +31,7 @@ final class RooflineWorker implements RequestSender {
     RooflineWorker(
             EventLoop eventLoop, RooflineRoot.Job job, Map<Integer, ByteBuf> payloadBySize, Credentials credentials) {
         for (RooflineRoot.Partition partition : job.partitions()) {
-            Handshake handshake = new Handshake(partition.requestSize(), job.replySize(), 0);
+            RooflineHandshake handshake = new RooflineHandshake(partition.requestSize(), job.replySize(), 0);
             ByteBuf payload = requireNonNull(payloadBySize.get(partition.requestSize()));
             List<Connection> replicas = new ArrayList<>();
             for (String address : partition.leafAddresses()) {

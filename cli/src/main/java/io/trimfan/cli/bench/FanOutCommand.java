@@ -4,7 +4,7 @@ import static io.trimfan.core.TrimfanException.invalidArgument;
 
 import com.google.common.net.HostAndPort;
 import io.trimfan.bench.host.Host;
-import io.trimfan.bench.roofline.FanOut;
+import io.trimfan.bench.roofline.FanOutCoordinator;
 import io.trimfan.bench.roofline.FanOutPlan;
 import io.trimfan.bench.roofline.FanOutRoot;
 import io.trimfan.cli.option.OutputOption;
@@ -137,7 +137,7 @@ final class FanOutCommand implements Callable<Integer> {
                 frameBytes,
                 replyBytes,
                 spinMicros);
-        FanOut.Result result = FanOut.runMeasurement(
+        FanOutCoordinator.Result result = FanOutCoordinator.runMeasurement(
                 plan,
                 hostsFile == null ? List.of() : Host.readHosts(hostsFile),
                 listenAddress,

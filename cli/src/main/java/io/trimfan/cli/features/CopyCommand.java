@@ -5,7 +5,7 @@ import io.trimfan.cli.option.OutputOption;
 import io.trimfan.cli.option.UncheckedOption;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.ingest.transfer.EntityCounts;
-import io.trimfan.ingest.transfer.StoreMove;
+import io.trimfan.ingest.transfer.OfflineMove;
 import io.trimfan.ingest.transfer.StoreTransfer;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
@@ -66,7 +66,7 @@ final class CopyCommand implements Runnable {
         cluster.compareStoreWithRegistry(source, unchecked.isAllowed());
         EntityCounts counts = keepsSourceWritable
                 ? StoreTransfer.copyStores(List.of(source), sourceCredentials, target, targetCredentials)
-                : StoreMove.moveStore(source, sourceCredentials, target, targetCredentials);
+                : OfflineMove.moveStore(source, sourceCredentials, target, targetCredentials);
         boolean isRecorded = !keepsSourceWritable
                 && cluster.isSelected()
                 && recordCopy(source, sourceCredentials, target, targetCredentials);

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** A backup: a {@link BackupFile}, and a manifest that is written last and so marks the backup as complete. */
+/** A backup: a {@link FeatureBackupFile}, and a manifest that is written last and so marks the backup as complete. */
 record BackupDirectory(Path directory) {
     private static final int FORMAT_VERSION = 1;
     private static final String DATA_FILE = "entities.bin";
@@ -42,7 +42,7 @@ record BackupDirectory(Path directory) {
         List<GroupLayout> finalLayouts = scan.readLayouts();
         if (!Set.copyOf(layouts).containsAll(finalLayouts)) {
             Path draft = Files.move(directory.resolve(DATA_FILE), directory.resolve(DATA_FILE + ".draft"));
-            try (StoreScan entities = new BackupFile(draft)) {
+            try (StoreScan entities = new FeatureBackupFile(draft)) {
                 manifest = writeData(finalLayouts, entities, createdAt);
             }
             Files.delete(draft);
@@ -60,7 +60,7 @@ record BackupDirectory(Path directory) {
         Hasher hasher = Hashing.sha256().newHasher();
         EntityCounts counts;
         try (OutputStream output = Files.newOutputStream(directory.resolve(DATA_FILE), StandardOpenOption.CREATE_NEW)) {
-            counts = BackupFile.encodeScan(layouts, scan, bytes -> {
+            counts = FeatureBackupFile.encodeScan(layouts, scan, bytes -> {
                 hasher.putBytes(bytes);
                 try {
                     output.write(bytes);
@@ -89,7 +89,7 @@ record BackupDirectory(Path directory) {
     }
 
     StoreScan openScan() {
-        return new BackupFile(directory.resolve(DATA_FILE));
+        return new FeatureBackupFile(directory.resolve(DATA_FILE));
     }
 
     private void verifyChecksum(Manifest manifest) throws IOException {

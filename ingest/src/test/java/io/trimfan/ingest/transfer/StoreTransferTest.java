@@ -88,7 +88,7 @@ class StoreTransferTest {
     }
 
     private EntityCounts moveSource(String targetName) {
-        return StoreMove.moveStore(getUri("source"), Credentials.NONE, getUri(targetName), Credentials.NONE);
+        return OfflineMove.moveStore(getUri("source"), Credentials.NONE, getUri(targetName), Credentials.NONE);
     }
 
     @Test

@@ -10,7 +10,7 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.FeatureElement;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
@@ -105,7 +105,7 @@ final class EnsembleBuilder {
         return columnInputs.size() - 1;
     }
 
-    TreeEnsemble build(Catalog catalog, Precision precision, double baseScore, Link link) {
+    TreeEnsemble build(Catalog catalog, Precision precision, double baseScore, OutputLink link) {
         List<FeatureElement> elements = resolveColumns(columnInputs, catalog);
         Signature signature =
                 Signature.of(elements.stream().map(FeatureElement::feature).toList());

@@ -13,9 +13,9 @@ import io.trimfan.core.catalog.Catalog;
 import io.trimfan.core.deployment.ImportOptions;
 import io.trimfan.core.deployment.ImportOptions.StoredCategories;
 import io.trimfan.core.feature.Feature;
-import io.trimfan.model.Link;
 import io.trimfan.model.Model;
 import io.trimfan.model.MultiClassEnsemble;
+import io.trimfan.model.OutputLink;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.InputEncoding.Numeric;
@@ -219,13 +219,13 @@ final class LightGbmImporter {
         // A model trained with a custom objective function has no objective line, and predicts its raw score.
         String objective = header.hasKey("objective") ? header.getString("objective") : "custom";
         boolean usesSoftmax = classCount > 1 && objective.equals("multiclass num_class:" + classCount);
-        Link link = usesSoftmax ? Link.IDENTITY : parseObjective(objective, classCount);
+        OutputLink link = usesSoftmax ? OutputLink.IDENTITY : parseObjective(objective, classCount);
 
         document.forEachTree(
                 tree -> builder.addTree(() -> new LightGbmTreeReader(tree, builder, this::getInputIndex).readTree()));
         if (header.hasKey("average_output")) {
             // LightGBM's raw score of a random forest is the sum. Only the prediction averages.
-            link = new Link(link.function(), link.scale() / Math.max(builder.getTreeCount() / classCount, 1));
+            link = new OutputLink(link.function(), link.scale() / Math.max(builder.getTreeCount() / classCount, 1));
         }
         TreeEnsemble allTrees = builder.build(catalog, Precision.FLOAT64, 0, link);
         if (classCount == 1) {
@@ -238,12 +238,12 @@ final class LightGbmImporter {
                 usesSoftmax);
     }
 
-    private static Link parseObjective(String objective, int classCount) {
+    private static OutputLink parseObjective(String objective, int classCount) {
         String sigmoidPrefix =
                 classCount == 1 ? "binary sigmoid:" : "multiclassova num_class:%d sigmoid:".formatted(classCount);
         if (objective.startsWith(sigmoidPrefix)) {
             double scale = LightGbmSection.parseDouble(objective.substring(sigmoidPrefix.length()), "sigmoid");
-            return new Link(Link.Function.SIGMOID, Numbers.checkFinite(scale, "sigmoid"));
+            return new OutputLink(OutputLink.Function.SIGMOID, Numbers.checkFinite(scale, "sigmoid"));
         }
         return switch (objective) {
             case "lambdarank",
@@ -254,12 +254,12 @@ final class LightGbmImporter {
                     "fair",
                     "quantile",
                     "mape",
-                    "custom" -> Link.IDENTITY;
+                    "custom" -> OutputLink.IDENTITY;
             case "regression sqrt", "regression_l1 sqrt", "fair sqrt", "quantile sqrt", "mape sqrt" ->
-                Link.of(Link.Function.SIGNED_SQUARE);
-            case "poisson", "gamma", "tweedie" -> Link.of(Link.Function.EXP);
-            case "cross_entropy" -> Link.SIGMOID;
-            case "cross_entropy_lambda" -> Link.of(Link.Function.SOFTPLUS);
+                OutputLink.of(OutputLink.Function.SIGNED_SQUARE);
+            case "poisson", "gamma", "tweedie" -> OutputLink.of(OutputLink.Function.EXP);
+            case "cross_entropy" -> OutputLink.SIGMOID;
+            case "cross_entropy_lambda" -> OutputLink.of(OutputLink.Function.SOFTPLUS);
             default -> throw invalidArgument("LightGBM objective '%.100s' is not supported", objective);
         };
     }

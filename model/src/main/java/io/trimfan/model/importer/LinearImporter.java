@@ -15,7 +15,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.model.FeatureElement;
 import io.trimfan.model.LinearModel;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -128,10 +128,10 @@ final class LinearImporter {
                 weights, (float) Numbers.checkFinite(nullValue, "null_value of feature '%s'".formatted(name)));
     }
 
-    private static Link parseLink(String name) {
+    private static OutputLink parseLink(String name) {
         return switch (name) {
-            case "identity" -> Link.IDENTITY;
-            case "sigmoid" -> Link.SIGMOID;
+            case "identity" -> OutputLink.IDENTITY;
+            case "sigmoid" -> OutputLink.SIGMOID;
             default -> throw invalidArgument("model has link '%.100s', expected 'identity' or 'sigmoid'", name);
         };
     }

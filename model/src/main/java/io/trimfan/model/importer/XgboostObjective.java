@@ -2,23 +2,23 @@ package io.trimfan.model.importer;
 
 import static io.trimfan.core.TrimfanException.invalidArgument;
 
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 
 /** XGBoost's objectives, grouped by how they map between margins and predictions. */
 enum XgboostObjective {
-    IDENTITY(Link.Function.IDENTITY),
-    LOGISTIC(Link.Function.CLAMPED_SIGMOID),
-    LOGARITHMIC(Link.Function.EXP),
-    HINGE(Link.Function.STEP),
+    IDENTITY(OutputLink.Function.IDENTITY),
+    LOGISTIC(OutputLink.Function.CLAMPED_SIGMOID),
+    LOGARITHMIC(OutputLink.Function.EXP),
+    HINGE(OutputLink.Function.STEP),
     /** The link of each class is the identity, and a softmax follows. */
-    SOFTMAX(Link.Function.IDENTITY);
+    SOFTMAX(OutputLink.Function.IDENTITY);
 
     // Some XGBoost versions clamp a base probability to this distance from 0 and 1, and others do not.
     private static final float MIN_BASE_PROBABILITY = 1e-6f;
 
-    private final Link.Function function;
+    private final OutputLink.Function function;
 
-    XgboostObjective(Link.Function function) {
+    XgboostObjective(OutputLink.Function function) {
         this.function = function;
     }
 
@@ -47,8 +47,8 @@ enum XgboostObjective {
         };
     }
 
-    Link getLink() {
-        return Link.of(function);
+    OutputLink getLink() {
+        return OutputLink.of(function);
     }
 
     /** Converts {@code base_score}, which is a prediction, to the accumulator's initial value. */

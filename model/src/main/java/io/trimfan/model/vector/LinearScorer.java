@@ -4,7 +4,7 @@ import io.trimfan.core.NativeMemory;
 import io.trimfan.core.column.ColumnTile;
 import io.trimfan.core.column.TiledBatch;
 import io.trimfan.core.feature.ValueType;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -17,7 +17,7 @@ final class LinearScorer implements BatchScorer {
 
     private final LinearColumns columns;
     private final float bias;
-    private final Link link;
+    private final OutputLink link;
     private final ListAdder listAdder = new ListAdder();
     private final MemorySegment sums = NativeMemory.allocateAligned(FLOATS_SIZE);
     private final MemorySegment convertedValues = NativeMemory.allocateAligned(FLOATS_SIZE);
@@ -29,7 +29,7 @@ final class LinearScorer implements BatchScorer {
     private final long[] convertedAddress = new long[1];
     private final float[] unitWeight = {1};
 
-    LinearScorer(LinearColumns columns, float bias, Link link) {
+    LinearScorer(LinearColumns columns, float bias, OutputLink link) {
         this.columns = columns;
         this.bias = bias;
         this.link = link;

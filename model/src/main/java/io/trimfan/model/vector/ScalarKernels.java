@@ -8,7 +8,7 @@ import static io.trimfan.core.NativeMemory.boundAddress;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.trimfan.core.column.WordLayout;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 
 /** The scalar loops over the rows of a tile or a block. Like the vector loops, C2 compiles each of them only once. */
 final class ScalarKernels {
@@ -20,7 +20,7 @@ final class ScalarKernels {
         }
     }
 
-    static void applyLink(Link link, long sums, float[] scores, int firstRow, int rowCount) {
+    static void applyLink(OutputLink link, long sums, float[] scores, int firstRow, int rowCount) {
         for (int row = 0; row < rowCount; row++) {
             scores[firstRow + row] = link.apply(ALL.get(FLOAT, sums + (long) row * Float.BYTES));
         }

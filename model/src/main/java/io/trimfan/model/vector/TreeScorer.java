@@ -1,7 +1,7 @@
 package io.trimfan.model.vector;
 
 import io.trimfan.core.column.TiledBatch;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 import io.trimfan.model.TreeEnsemble;
 
 /** Scores an ensemble one tile of rows at a time. Each subclass implements one {@link TreeAlgorithm}. */
@@ -30,7 +30,7 @@ abstract sealed class TreeScorer implements BatchScorer permits ScanTreeScorer, 
     }
 
     private void writeScores(float[] scores, int firstRow) {
-        Link link = ensemble.link();
+        OutputLink link = ensemble.link();
         for (int row = 0; row < tile.getRowCount(); row++) {
             scores[firstRow + row] = link.apply(tileSums[row]);
         }

@@ -51,10 +51,10 @@ enum WarmUp {
     }
 
     private boolean scoreUntilCompiled() {
-        WarmUpData data = new WarmUpData(this == WORD_LINEAR || this == WORD_TREES || this == MASK);
+        KernelWarmUpData data = new KernelWarmUpData(this == WORD_LINEAR || this == WORD_TREES || this == MASK);
         BatchScorer scorer = compileModel(data).createScorer();
         TiledBatch[] batches = data.createBatches();
-        float[] scores = new float[WarmUpData.MAX_ROW_COUNT];
+        float[] scores = new float[KernelWarmUpData.MAX_ROW_COUNT];
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         int allocationFreeRounds = 0;
         while (allocationFreeRounds < REQUIRED_ALLOCATION_FREE_ROUNDS) {
@@ -72,7 +72,7 @@ enum WarmUp {
         return true;
     }
 
-    private CompiledModel compileModel(WarmUpData data) {
+    private CompiledModel compileModel(KernelWarmUpData data) {
         return switch (this) {
             case LINEAR, WORD_LINEAR -> CompiledModel.compile(data.createLinearModel());
             case FLOAT32_SCAN, WORD_TREES ->

@@ -6,7 +6,7 @@ import io.trimfan.core.column.NullColumns;
 import io.trimfan.core.column.WordBatch;
 import io.trimfan.core.column.WordLayout;
 import io.trimfan.core.feature.ValueType;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 import java.lang.foreign.MemorySegment;
 import java.util.stream.IntStream;
 
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class WordLinearScorer extends WordScorer {
     private final LinearColumns columns;
     private final float bias;
-    private final Link link;
+    private final OutputLink link;
     private final MemorySegment blockSums = NativeMemory.allocateAligned(WordLayout.COLUMN_SIZE);
     private final ListAdder listAdder = new ListAdder();
     private final int[] locations;
@@ -29,7 +29,7 @@ final class WordLinearScorer extends WordScorer {
 
     private float initialSum;
 
-    WordLinearScorer(LinearColumns columns, float bias, Link link) {
+    WordLinearScorer(LinearColumns columns, float bias, OutputLink link) {
         super(false);
         this.link = link;
         this.columns = columns;

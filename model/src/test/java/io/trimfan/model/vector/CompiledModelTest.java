@@ -24,8 +24,8 @@ import io.trimfan.core.testing.FeatureProviders;
 import io.trimfan.core.testing.RandomRequest;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.LinearModel;
-import io.trimfan.model.Link;
 import io.trimfan.model.Model;
+import io.trimfan.model.OutputLink;
 import io.trimfan.model.ReferenceScorer;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
@@ -58,7 +58,7 @@ class CompiledModelTest implements FeatureProviders {
     private static final Feature HALF = Feature.of("half", Scope.CANDIDATE, ValueType.FLOAT16);
     private static final Signature HALF_SIGNATURE = Signature.of(List.of(HALF));
     private static final LinearModel IDENTITY_MODEL = new LinearModel(
-            HALF_SIGNATURE, -0.0f, List.of(new LinearModel.Term(ImmutableDoubleArray.of(1), 0)), Link.IDENTITY);
+            HALF_SIGNATURE, -0.0f, List.of(new LinearModel.Term(ImmutableDoubleArray.of(1), 0)), OutputLink.IDENTITY);
 
     /** A batch with the values that it was encoded from. */
     private record Input(List<Map<String, FeatureValue>> rows, ColumnBatch batch) {
@@ -328,7 +328,8 @@ class CompiledModelTest implements FeatureProviders {
                 Collections.nCopies(lastInputIndex, new TreeInput(0, 0, InputEncoding.Numeric.IDENTITY)));
         inputs.add(new TreeInput(0, 1, InputEncoding.Numeric.IDENTITY));
         TreeNode tree = new TreeNode.NumericSplit(lastInputIndex, 0, false, new TreeNode.Leaf(1), new TreeNode.Leaf(2));
-        TreeEnsemble ensemble = new TreeEnsemble(signature, Precision.FLOAT64, inputs, 0, List.of(tree), Link.IDENTITY);
+        TreeEnsemble ensemble =
+                new TreeEnsemble(signature, Precision.FLOAT64, inputs, 0, List.of(tree), OutputLink.IDENTITY);
         ColumnBatch batch = PayloadBuilder.buildBatch(
                 signature,
                 List.of(
@@ -428,7 +429,7 @@ class CompiledModelTest implements FeatureProviders {
 
     private static TreeEnsemble createEnsemble(List<TreeNode> trees) {
         TreeInput input = new TreeInput(0, 0, InputEncoding.Numeric.IDENTITY);
-        return new TreeEnsemble(HALF_SIGNATURE, Precision.FLOAT32, List.of(input), 0, trees, Link.IDENTITY);
+        return new TreeEnsemble(HALF_SIGNATURE, Precision.FLOAT32, List.of(input), 0, trees, OutputLink.IDENTITY);
     }
 
     private static TreeNode createSearchTree(int from, int to) {

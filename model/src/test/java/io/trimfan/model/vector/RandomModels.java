@@ -11,7 +11,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.value.FeatureValue;
 import io.trimfan.model.LinearModel;
-import io.trimfan.model.Link;
+import io.trimfan.model.OutputLink;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.tree.InputEncoding;
 import io.trimfan.model.tree.Precision;
@@ -92,7 +92,7 @@ final class RandomModels {
     TreeEnsemble generateDeepEnsemble(int... leafCounts) {
         List<TreeNode> trees =
                 Arrays.stream(leafCounts).mapToObj(this::generateDeepNode).toList();
-        return new TreeEnsemble(signature, precision, inputs, generateScore(), trees, Link.IDENTITY);
+        return new TreeEnsemble(signature, precision, inputs, generateScore(), trees, OutputLink.IDENTITY);
     }
 
     // Weights are scaled to the type's range, so that no term hides an error in the others.
@@ -188,8 +188,10 @@ final class RandomModels {
         return random.nextInt(6) == 0 ? selectOne(List.of(0.0, -0.0)) : precision.roundDouble(random.nextGaussian());
     }
 
-    private Link generateLink() {
-        return random.nextInt(5) == 0 ? Link.of(selectOne(List.of(Link.Function.values()))) : Link.IDENTITY;
+    private OutputLink generateLink() {
+        return random.nextInt(5) == 0
+                ? OutputLink.of(selectOne(List.of(OutputLink.Function.values())))
+                : OutputLink.IDENTITY;
     }
 
     private <T> T selectOne(List<T> options) {

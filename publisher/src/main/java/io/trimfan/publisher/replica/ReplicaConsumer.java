@@ -2,15 +2,15 @@ package io.trimfan.publisher.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.subscriber.StreamConsumer;
 import io.trimfan.stream.subscriber.SubscriberState;
 import io.trimfan.stream.wire.EntryReader;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
-import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.Progress;
 import io.trimfan.stream.wire.ShapeCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
@@ -28,7 +28,7 @@ public final class ReplicaConsumer implements StreamConsumer {
     /** A block that took longer to arrive has waited behind others. */
     private static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
 
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final TableLimits limits;
     private final int shardCount;
     private final Runnable changeListener;
@@ -42,7 +42,7 @@ public final class ReplicaConsumer implements StreamConsumer {
 
     /** {@code changeListener} runs after the table's history, batch or proofs have changed. */
     public ReplicaConsumer(
-            RowTable table,
+            PublishedRowTable table,
             TableLimits limits,
             int shardCount,
             LongSupplier clock,
@@ -63,7 +63,7 @@ public final class ReplicaConsumer implements StreamConsumer {
     }
 
     @Override
-    public SubscriptionRequest startConnection(History history) {
+    public SubscriptionRequest startConnection(EpochHistory history) {
         shapes.startConnection();
         SubscriberState replication = table.getReplication();
         if (!history.equals(replication.getHistory())) {
@@ -158,7 +158,7 @@ public final class ReplicaConsumer implements StreamConsumer {
             table.clearContent(ordinal, id, batch);
             return;
         }
-        int sourceOrdinal = reader.readInt() + RowTable.NO_ORDINAL;
+        int sourceOrdinal = reader.readInt() + PublishedRowTable.NO_ORDINAL;
         int size = reader.readCount();
         table.allocateContent(
                 ordinal,

@@ -1,7 +1,7 @@
 package io.trimfan.publisher.residency;
 
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -61,7 +61,7 @@ public final class Popularity {
     }
 
     /** Derives the thresholds from random rows below {@code ordinalLimit}. */
-    void measureRows(RowTable table, int ordinalLimit) {
+    void measureRows(PublishedRowTable table, int ordinalLimit) {
         int[] counts = random.ints(MEASURED_ROW_COUNT, 0, Math.clamp(table.getOrdinalCount(), 1, ordinalLimit))
                 .filter(ordinal -> table.getState(ordinal) == RowState.CURRENT)
                 .map(ordinal -> sketch.estimateCount(table.getId(ordinal)))

@@ -3,7 +3,7 @@ package io.trimfan.publisher.residency;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.stream.wire.LeafCapacity;
 import io.trimfan.stream.wire.ReportListener;
@@ -48,7 +48,7 @@ public final class ResidentSet implements ReportListener {
     /** Earlier estimates of the publisher's own capacity would rest on too few rows. */
     private static final int MEMORY_ESTIMATE_DIVISOR = 64;
 
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final TableLimits limits;
     private final Popularity popularity;
     private final LeafCapacities leaves = new LeafCapacities();
@@ -68,7 +68,7 @@ public final class ResidentSet implements ReportListener {
     private boolean shrinking;
     private String limitCause = "";
 
-    public ResidentSet(RowTable table, TableLimits limits, long seed, MeterRegistry meterRegistry) {
+    public ResidentSet(PublishedRowTable table, TableLimits limits, long seed, MeterRegistry meterRegistry) {
         this.table = table;
         this.limits = limits;
         popularity = new Popularity(seed);
@@ -205,7 +205,7 @@ public final class ResidentSet implements ReportListener {
             }
             int hitCount = 0;
             for (long id : ids) {
-                if (table.findOrdinal(id) == RowTable.NO_ORDINAL) {
+                if (table.findOrdinal(id) == PublishedRowTable.NO_ORDINAL) {
                     missed.add(id);
                 } else {
                     hitCount++;

@@ -2,19 +2,19 @@ package io.trimfan.publisher.serving;
 
 import static java.util.Objects.requireNonNull;
 
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.wire.FrameSink;
 import io.trimfan.stream.wire.IndexCodec;
 
 /** A root's entries. */
 final class IndexEncoder implements BlockEncoder {
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final IndexCodec.Encoder encoder;
     private int passBatch;
 
-    IndexEncoder(RowTable table, FrameSink sink) {
+    IndexEncoder(PublishedRowTable table, FrameSink sink) {
         this.table = table;
         encoder = new IndexCodec.Encoder(sink);
     }

@@ -1,7 +1,7 @@
 package io.trimfan.publisher.serving;
 
 import io.micrometer.core.instrument.Counter;
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.stream.relay.BatchSource;
 import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.subscriber.BatchIndex;
@@ -35,7 +35,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
     private static final long[] NO_PROOFS = {};
 
     private final Link link;
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final SubscriptionRequest request;
     private final SharedBlocks sharedBlocks;
     private final RelayAssigner.@Nullable Member relayMember;
@@ -65,7 +65,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
 
     PassSender(
             Link link,
-            RowTable table,
+            PublishedRowTable table,
             SubscriptionRequest request,
             SharedBlocks sharedBlocks,
             RelayAssigner.@Nullable Member relayMember,

@@ -1,6 +1,6 @@
 package io.trimfan.publisher.serving;
 
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.resident.RowShape;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.wire.EntryWriter;
@@ -14,7 +14,7 @@ import io.trimfan.stream.wire.WireWriter;
  * state, its batch, optionally the content, and the expiry time. {@code ReplicaConsumer} reads it.
  */
 final class ReplicaEncoder implements BlockEncoder {
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final FrameSink sink;
     private final ShapeCodec.Encoder shapes;
     private final EntryWriter entries = new EntryWriter();
@@ -22,7 +22,7 @@ final class ReplicaEncoder implements BlockEncoder {
     private int knownBatch;
     private long nowNanos;
 
-    ReplicaEncoder(RowTable table, FrameSink sink) {
+    ReplicaEncoder(PublishedRowTable table, FrameSink sink) {
         this.table = table;
         this.sink = sink;
         shapes = new ShapeCodec.Encoder(sink);
@@ -56,7 +56,7 @@ final class ReplicaEncoder implements BlockEncoder {
             fields.writeVarint(contentBatch)
                     .writeVarint(shape == null ? ShapeCodec.NO_SHAPE : shapes.defineShape(shape));
             if (shape != null) {
-                fields.writeVarint(table.getSourceOrdinal(ordinal) - RowTable.NO_ORDINAL)
+                fields.writeVarint(table.getSourceOrdinal(ordinal) - PublishedRowTable.NO_ORDINAL)
                         .writeBytes(table.getBytes(ordinal), table.getOffset(ordinal), table.getSize(ordinal));
             }
         }

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Credentials;
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.stream.serving.SessionServer;
 import io.trimfan.stream.serving.SubscriptionSender;
 import io.trimfan.stream.wire.LoadReport;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a table to subscribers, each on the thread of its link. Thread-safe. */
 public final class StreamServer extends SessionServer {
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final SenderSettings settings;
     private final MeterRegistry meterRegistry;
     private final AtomicInteger subscriptionCount = new AtomicInteger();
@@ -34,7 +34,7 @@ public final class StreamServer extends SessionServer {
             new MapMaker().weakValues().makeMap();
 
     public StreamServer(
-            RowTable table,
+            PublishedRowTable table,
             Credentials credentials,
             SenderSettings settings,
             PublisherStatus status,

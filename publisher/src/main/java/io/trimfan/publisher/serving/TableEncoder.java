@@ -1,7 +1,7 @@
 package io.trimfan.publisher.serving;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.resident.RowShape;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.wire.EntryWriter;
@@ -23,9 +23,9 @@ final class TableEncoder implements BlockEncoder {
     private static final int COMPARISON_INTERVAL = 16;
 
     /** Shapes that have the same features share {@code rows}. */
-    private record Plan(RowTrimmer trimmer, RowCodec.RowEncoder rows) {}
+    private record Plan(StoredRowTrimmer trimmer, RowCodec.RowEncoder rows) {}
 
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final Signature signature;
     private final FrameSink sink;
     private final IdentityHashMap<RowShape, Plan> planByShape = new IdentityHashMap<>();
@@ -38,7 +38,7 @@ final class TableEncoder implements BlockEncoder {
     private int size;
     private long rowsSinceCopy;
 
-    TableEncoder(RowTable table, Signature signature, FrameSink sink) {
+    TableEncoder(PublishedRowTable table, Signature signature, FrameSink sink) {
         this.table = table;
         this.signature = signature;
         this.sink = sink;
@@ -74,7 +74,7 @@ final class TableEncoder implements BlockEncoder {
         plan.trimmer.trimRow(table.getBytes(ordinal), table.getOffset(ordinal), values);
         long id = table.getId(ordinal);
         int source = table.getSourceOrdinal(ordinal);
-        if (knownBatch > 0 && source != RowTable.NO_ORDINAL && tryFindCopy(source, id, plan, start)) {
+        if (knownBatch > 0 && source != PublishedRowTable.NO_ORDINAL && tryFindCopy(source, id, plan, start)) {
             values.setSize(start);
             copies.addCopy(ordinal, batch, id, table.getRevision(ordinal), source, table.getRevision(source));
         } else {
@@ -127,7 +127,7 @@ final class TableEncoder implements BlockEncoder {
     }
 
     private Plan createPlan(RowShape shape) {
-        RowTrimmer trimmer = new RowTrimmer(shape, signature);
+        StoredRowTrimmer trimmer = new StoredRowTrimmer(shape, signature);
         return new Plan(
                 trimmer,
                 rowsByFeatures.computeIfAbsent(

@@ -2,7 +2,7 @@ package io.trimfan.publisher.source;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.store.backend.IdPage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -59,7 +59,7 @@ final class Refill {
         int remainingCount = budget;
         for (; nextIndex < listed.ids().length; nextIndex++) {
             long id = listed.ids()[nextIndex];
-            if (context.table().findOrdinal(id) != RowTable.NO_ORDINAL) {
+            if (context.table().findOrdinal(id) != PublishedRowTable.NO_ORDINAL) {
                 continue;
             }
             if (editor.getRoom() <= 0) {

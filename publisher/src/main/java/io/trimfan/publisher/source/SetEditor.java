@@ -1,16 +1,16 @@
 package io.trimfan.publisher.source;
 
-import static io.trimfan.publisher.table.RowTable.NO_ORDINAL;
+import static io.trimfan.publisher.table.PublishedRowTable.NO_ORDINAL;
 
 import io.trimfan.publisher.residency.Popularity;
 import io.trimfan.publisher.residency.ResidentSet;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import java.util.function.LongFunction;
 
 /**
  * The active publisher's admissions and evictions. To the stream they are creations and deletions, since an index proves no absence.
- * Only the publisher's thread uses it, inside {@link RowTable#applyChange}.
+ * Only the publisher's thread uses it, inside {@link PublishedRowTable#applyChange}.
  */
 final class SetEditor {
     /** A set that was whole has no counts yet, so a shrink first collects samples for 2 s. */
@@ -33,7 +33,7 @@ final class SetEditor {
     /** Admissions wait while this share of the rows has yet to be fetched, so that an outage of the store does not empty the set. */
     private static final int MAX_STALE_DIVISOR = 64;
 
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final ResidentSet set;
     private final Popularity popularity;
     private final TableEditor editor;

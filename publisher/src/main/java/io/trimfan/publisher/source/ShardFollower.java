@@ -1,14 +1,14 @@
 package io.trimfan.publisher.source;
 
-import static io.trimfan.publisher.table.RowTable.NO_ORDINAL;
+import static io.trimfan.publisher.table.PublishedRowTable.NO_ORDINAL;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.row.Row;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.IdPage;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the rows of one shard current. Only the publisher's thread uses it, inside {@link RowTable#applyChange}. */
+/** Keeps the rows of one shard current. Only the publisher's thread uses it, inside {@link PublishedRowTable#applyChange}. */
 final class ShardFollower {
     /*
      * A batch opens with the feed's latest proof and the IDs that it named before that. By the time the batch closes, each of
@@ -51,7 +51,7 @@ final class ShardFollower {
 
     private final int shard;
     private final SourceContext context;
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final TableEditor editor;
     private final FeedLog log;
     private final Runnable fetchListener;

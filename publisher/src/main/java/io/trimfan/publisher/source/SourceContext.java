@@ -2,7 +2,7 @@ package io.trimfan.publisher.source;
 
 import io.micrometer.core.instrument.Counter;
 import io.trimfan.publisher.residency.ResidentSet;
-import io.trimfan.publisher.table.RowTable;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.transport.Scheduler;
 import java.util.function.Consumer;
@@ -17,7 +17,7 @@ public record SourceContext(
         Scheduler scheduler,
         CandidateStore store,
         StoreFeed feed,
-        RowTable table,
+        PublishedRowTable table,
         TableLimits limits,
         ResidentSet residentSet,
         Counter fetchedRows,

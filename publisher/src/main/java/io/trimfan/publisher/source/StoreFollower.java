@@ -3,11 +3,11 @@ package io.trimfan.publisher.source;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.subscriber.SubscriberState;
-import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.Position;
 import io.trimfan.transport.Scheduler;
 import java.util.BitSet;
@@ -34,19 +34,19 @@ public final class StoreFollower {
     private static final int EXPIRY_SCAN_DIVISOR = 8;
 
     private final SourceContext context;
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final TableEditor editor;
     private final List<ShardFollower> shards;
     private final SetEditor setEditor;
     private Scheduler.@Nullable ScheduledTask batchTimeout;
     private int nextExpiryOrdinal;
 
-    /** Begins an epoch with whatever the table has. The caller is inside {@link RowTable#applyChange}. */
+    /** Begins an epoch with whatever the table has. The caller is inside {@link PublishedRowTable#applyChange}. */
     public StoreFollower(SourceContext context, int epochNumber, long epochId) {
         this.context = context;
         table = context.table();
         int firstBatch = Math.max(table.getBatch(), table.getStateBatches().findLastBatch()) + 1;
-        BitSet partialOrdinals = startEpoch(new History.Epoch(epochNumber, epochId, table.getBatch()), firstBatch);
+        BitSet partialOrdinals = startEpoch(new EpochHistory.Epoch(epochNumber, epochId, table.getBatch()), firstBatch);
         editor = new TableEditor(table, context.limits(), context.residentSet(), firstBatch);
         shards = IntStream.range(0, context.store().getShardCount())
                 .mapToObj(shard -> new ShardFollower(shard, context, editor, this::closeFetchedBatch))
@@ -98,7 +98,7 @@ public final class StoreFollower {
     }
 
     /** Returns the ordinals of batches that the table has only in part. They count as changes of this epoch. */
-    private BitSet startEpoch(History.Epoch epoch, int firstBatch) {
+    private BitSet startEpoch(EpochHistory.Epoch epoch, int firstBatch) {
         SubscriberState replication = table.getReplication();
         replication.adoptHistory(replication.getHistory().appendEpoch(epoch));
         replication.setPosition(Position.ofBatch(epoch.inheritedBatch()));

@@ -1,11 +1,11 @@
 package io.trimfan.publisher.source;
 
-import static io.trimfan.publisher.table.RowTable.NO_ORDINAL;
+import static io.trimfan.publisher.table.PublishedRowTable.NO_ORDINAL;
 
 import io.trimfan.core.row.Row;
 import io.trimfan.publisher.residency.ResidentSet;
+import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.publisher.table.RowState;
-import io.trimfan.publisher.table.RowTable;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.resident.RowShape;
 import io.trimfan.stream.wire.Position;
@@ -13,7 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** The active publisher's changes of its table, which assign the ordinals. Every caller is inside {@link RowTable#applyChange}. */
+/** The active publisher's changes of its table, which assign the ordinals. Every caller is inside {@link PublishedRowTable#applyChange}. */
 final class TableEditor {
     /** Ages count batches, which are a quarter of a second apart, so a standby and a paused process agree on them. */
     private static final int RETENTION_BATCH_COUNT = 128;
@@ -29,7 +29,7 @@ final class TableEditor {
 
     private static final int MAX_ABSENT_ID_COUNT = 1 << 16;
 
-    private final RowTable table;
+    private final PublishedRowTable table;
     private final TableLimits limits;
     private final ResidentSet set;
     private final OrdinalQueue emptyOrdinals = new OrdinalQueue();
@@ -51,7 +51,7 @@ final class TableEditor {
 
     private boolean acceptsNewEntities;
 
-    TableEditor(RowTable table, TableLimits limits, ResidentSet set, int firstBatch) {
+    TableEditor(PublishedRowTable table, TableLimits limits, ResidentSet set, int firstBatch) {
         this.table = table;
         this.limits = limits;
         this.set = set;
@@ -145,7 +145,7 @@ final class TableEditor {
 
     /**
      * Withdraws the entity's row from the roots, and returns its ordinal. An unknown entity gets one without a row, or is omitted with
-     * the result {@link RowTable#NO_ORDINAL}.
+     * the result {@link PublishedRowTable#NO_ORDINAL}.
      */
     int markStale(long id) {
         int ordinal = table.findOrdinal(id);
@@ -160,7 +160,7 @@ final class TableEditor {
         return ordinal;
     }
 
-    /** Gives an unknown entity a stale ordinal without a row, even beyond the row limit. Returns it, or {@link RowTable#NO_ORDINAL}. */
+    /** Gives an unknown entity a stale ordinal without a row, even beyond the row limit. Returns it, or {@link PublishedRowTable#NO_ORDINAL}. */
     int addEntity(long id) {
         int ordinal = allocateOrdinal(true);
         if (ordinal != NO_ORDINAL) {
@@ -272,7 +272,7 @@ final class TableEditor {
         enqueueOrdinal(ordinal);
     }
 
-    /** Returns {@link RowTable#NO_ORDINAL} if the entity must wait. */
+    /** Returns {@link PublishedRowTable#NO_ORDINAL} if the entity must wait. */
     private int allocateOrdinal(boolean isNewEntity) {
         boolean isSpareFull = supersededOrdinals.getSize()
                 >= table.getRowCount(RowState.CURRENT) / SPARE_DIVISOR + limits.minSpareOrdinalCount();

@@ -24,7 +24,7 @@ public record TableLimits(long maxBytes, int minSpareOrdinalCount) {
     }
 
     /** For a standby, which must hold whatever the active publisher does. */
-    public TrimfanException createMemoryFailure(RowTable table) {
+    public TrimfanException createMemoryFailure(PublishedRowTable table) {
         int rowCount = table.getRowCount(RowState.CURRENT);
         return new TrimfanException(
                 Code.RESOURCE_EXHAUSTED,

@@ -23,11 +23,11 @@ import java.util.function.Consumer;
 final class BackupRestorer {
     private final RegistryClient client;
     private final RegistrySession session;
-    private final BackupFile backup;
-    private final BackupFile.Index index;
+    private final RegistryBackupFile backup;
+    private final RegistryBackupFile.Index index;
     private final RestoreRecord marker = new RestoreRecord(UUID.randomUUID().toString());
 
-    BackupRestorer(RegistryClient client, BackupFile backup, BackupFile.Index index) {
+    BackupRestorer(RegistryClient client, RegistryBackupFile backup, RegistryBackupFile.Index index) {
         this.client = client;
         this.backup = backup;
         this.index = index;

@@ -70,10 +70,10 @@ public final class RecoveryAdmin {
     /** Writes a consistent copy of a live registry, without the nodes' registrations, to a new file. */
     public Summary createBackup(Path file) throws IOException {
         while (true) {
-            BackupFile.Index index = readIndex();
+            RegistryBackupFile.Index index = readIndex();
             try {
                 // The catalog only grows and artifacts are immutable, so they may be read after the index.
-                BackupFile.writeFile(
+                RegistryBackupFile.writeFile(
                         file,
                         index,
                         new ModelAdmin(client).findVerifications(index.manifests()),
@@ -95,8 +95,8 @@ public final class RecoveryAdmin {
      * transaction, and until then an interrupted restore can be run again.
      */
     public Summary restoreBackup(Path file) throws IOException {
-        try (BackupFile backup = BackupFile.open(file)) {
-            BackupFile.Index index = backup.readIndex();
+        try (RegistryBackupFile backup = RegistryBackupFile.open(file)) {
+            RegistryBackupFile.Index index = backup.readIndex();
             new BackupRestorer(client, backup, index).restoreBackup();
             supersedeReportedEpochs();
             return summarizeIndex(index);
@@ -121,10 +121,10 @@ public final class RecoveryAdmin {
         }
     }
 
-    private BackupFile.Index readIndex() {
+    private RegistryBackupFile.Index readIndex() {
         return session.runTransaction(transaction -> {
             BackupRestorer.checkNoRestore(transaction);
-            return new BackupFile.Index(
+            return new RegistryBackupFile.Index(
                     transaction.getCluster(),
                     transaction.listRetiredFeatures(),
                     transaction.getTopology(),
@@ -133,7 +133,7 @@ public final class RecoveryAdmin {
         });
     }
 
-    private static Summary summarizeIndex(BackupFile.Index index) {
+    private static Summary summarizeIndex(RegistryBackupFile.Index index) {
         return new Summary(
                 index.cluster().clusterId(),
                 index.topology().partitions().size(),

@@ -53,10 +53,11 @@ public final class ResidentEncoder {
         }
     }
 
-    private final LruCache<StoredFeatures, RowTrimmer> trimmers = new LruCache<>(
+    private final LruCache<StoredFeatures, InlineRowTrimmer> trimmers = new LruCache<>(
             MAX_SIGNATURE_COUNT,
-            stored -> new RowTrimmer(ResidentFormat.selectStoredFeatures(stored.signature, stored.suppliedIndexes)));
-    private final RowTrimmer.Output inlineRows = new RowTrimmer.Output();
+            stored -> new InlineRowTrimmer(
+                    ResidentFormat.selectStoredFeatures(stored.signature, stored.suppliedIndexes)));
+    private final InlineRowTrimmer.Output inlineRows = new InlineRowTrimmer.Output();
     private @Nullable RowNames latestNames;
 
     /** Whether {@code signature} has a candidate feature that is not among {@code inline}. */
@@ -67,7 +68,7 @@ public final class ResidentEncoder {
     /** Whether the ordinals of {@code rowCount} rows, and the padding of the inline ones, are smaller than the values that they save. */
     public boolean savesBytes(Signature signature, InlineFeatures inline, int rowCount, int residentCount) {
         StoredFeatures stored = StoredFeatures.of(signature, inline);
-        RowTrimmer trimmer = trimmers.getValue(stored);
+        InlineRowTrimmer trimmer = trimmers.getValue(stored);
         // The byte bound has room for the rest of the header.
         long overheadBitCount = Integer.SIZE * (1L + stored.suppliedIndexes.length() + rowCount)
                 + (long) trimmer.getPaddingBitCount() * (rowCount - residentCount);
@@ -83,7 +84,7 @@ public final class ResidentEncoder {
         RowNames names = nameRows(projection, resident);
         StoredFeatures stored = StoredFeatures.of(
                 projection.getSignature(), projection.getSnapshot().inline());
-        RowTrimmer trimmer = trimmers.getValue(stored);
+        InlineRowTrimmer trimmer = trimmers.getValue(stored);
         int[] suppliedIndexes = stored.suppliedIndexes.toArray();
         inlineRows.size = 0;
         for (int candidate : names.inlineCandidates) {

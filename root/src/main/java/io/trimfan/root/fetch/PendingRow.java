@@ -17,7 +17,7 @@ final class PendingRow {
     /** Why the fetch has failed. Set before {@link #entry} completes. */
     volatile @Nullable Throwable failure;
 
-    /** Whether the row may have changed since the start. The lock of the {@link RowTable} guards it. */
+    /** Whether the row may have changed since the start. The lock of the {@link RowCacheTable} guards it. */
     boolean changed;
 
     PendingRow(RowLoader loader, EntityKey key, long startNanos) {

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.function.LongSupplier;
 
 /**
- * Inserts the fetched rows of one scope into a {@link RowTable}, and orders those insertions with the changes that race with
+ * Inserts the fetched rows of one scope into a {@link RowCacheTable}, and orders those insertions with the changes that race with
  * them. Concurrent lookups share the fetch of a row. Thread-safe.
  */
 final class RowLoader {
@@ -21,11 +21,11 @@ final class RowLoader {
     static final long MAX_TRACKED_FETCH_NANOS = SECONDS.toNanos(1);
 
     private final Scope scope;
-    private final RowTable table;
+    private final RowCacheTable table;
     private final LongSupplier clock;
     private final ConcurrentMap<Long, PendingRow> pendingRows = new ConcurrentHashMap<>();
 
-    RowLoader(Scope scope, RowTable table, LongSupplier clock) {
+    RowLoader(Scope scope, RowCacheTable table, LongSupplier clock) {
         this.scope = scope;
         this.table = table;
         this.clock = clock;

@@ -23,7 +23,7 @@ final class ScopeCache {
     private final Scope scope;
     private final RowFetcher fetcher;
     private final Scheduler scheduler;
-    private final RowTable table;
+    private final RowCacheTable table;
     private final RowLoader loader;
     private final RefreshQueue refreshQueue;
     /** Only decides which changes are worth a fetch. Each lookup checks its own groups against a row's stale ones. */
@@ -33,7 +33,7 @@ final class ScopeCache {
         this.scope = scope;
         this.fetcher = fetcher;
         this.scheduler = scheduler;
-        table = new RowTable(capacityBytes);
+        table = new RowCacheTable(capacityBytes);
         loader = new RowLoader(scope, table, scheduler::getNanoTime);
         refreshQueue = new RefreshQueue(scheduler, refreshCapacity, this::refreshRows);
     }
@@ -107,7 +107,7 @@ final class ScopeCache {
         return lookup;
     }
 
-    RowTable getTable() {
+    RowCacheTable getTable() {
         return table;
     }
 

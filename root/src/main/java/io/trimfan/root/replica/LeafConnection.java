@@ -55,7 +55,7 @@ public final class LeafConnection implements LinkListener {
     private final LeafIdentity identity;
     private final ByteBudget byteBudget;
     private final Consumer<@Nullable Throwable> closeListener;
-    private final Handshake handshake;
+    private final LeafHandshake handshake;
     private final LeafObservation observation;
     private final QueueMonitor queue;
     private final PendingRequests pendingRequests = new PendingRequests();
@@ -83,7 +83,7 @@ public final class LeafConnection implements LinkListener {
         this.identity = identity;
         this.closeListener = closeListener;
         byteBudget = context.view().getByteBudget(identity.leafId(), context.workerCount());
-        handshake = new Handshake(identity);
+        handshake = new LeafHandshake(identity);
         observation = context.metrics().getLeafObservation(identity.leafId());
         observation.setTableStatus(tableStatus);
         queue = context.admission().getPartitionQueue(identity.partition());

@@ -60,7 +60,7 @@ class CachePreloaderTest {
 
     @Test
     void mostRecentlyUsedIdsAreListedFirst() {
-        RowTable table = new RowTable(1 << 20);
+        RowCacheTable table = new RowCacheTable(1 << 20);
         for (long id = 1; id <= 5; id++) {
             table.putEntry(
                     id,

@@ -91,7 +91,7 @@ class OmissionResolverTest {
 
     @Test
     void cachedRowsStayReadableWithAndWithoutTheirValues() {
-        RowTable table = new RowTable(64 << 20);
+        RowCacheTable table = new RowCacheTable(64 << 20);
         List<Row> fetched = fetchRows();
         for (int id = 0; id < ROW_COUNT; id++) {
             table.putEntry(id, 0, new CacheEntry(fetched.get(id), 0, CacheEntry.State.TRACKED, CacheEntry.NO_TTL), 0);
@@ -131,7 +131,7 @@ class OmissionResolverTest {
 
     @Test
     void manySetsOfOmissionsDoNotEmptyTheCache() {
-        RowTable table = new RowTable(128 << 20);
+        RowCacheTable table = new RowCacheTable(128 << 20);
         GroupLayout layout = storedRows[1].getLayout(0);
         long[] ids = LongStream.range(0, 2 * RowIndex.MAX_SHAPE_INDEX).toArray();
         long[] popularIds = {0};

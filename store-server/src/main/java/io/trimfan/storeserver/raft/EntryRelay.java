@@ -39,7 +39,7 @@ final class EntryRelay {
     private final RaftServer.Division division;
     private final Supplier<List<Set<Integer>>> voterSetSupplier;
     private final ShardPeers peers;
-    private final PeerMonitor monitor;
+    private final PeerPoller monitor;
     private final Executor executor = Tasks.createSingleFlight("relay log entries");
 
     @VisibleForTesting
@@ -49,7 +49,7 @@ final class EntryRelay {
             RaftServer.Division division,
             Supplier<List<Set<Integer>>> voterSetSupplier,
             ShardPeers peers,
-            PeerMonitor monitor) {
+            PeerPoller monitor) {
         this.division = division;
         this.voterSetSupplier = voterSetSupplier;
         this.peers = peers;

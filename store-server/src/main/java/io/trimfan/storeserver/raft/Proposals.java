@@ -39,7 +39,7 @@ public final class Proposals {
     private final RaftSender sender;
     private final ShardStateMachine stateMachine;
     private final Membership membership;
-    private final PeerMonitor monitor;
+    private final PeerPoller monitor;
     private final LateBatchFilter lateBatchFilter = new LateBatchFilter();
     private final Cache<Long, List<CompletableFuture<byte[]>>> resultsByProposalId =
             CacheBuilder.newBuilder().expireAfterWrite(COMMIT_TIMEOUT).build();
@@ -56,7 +56,7 @@ public final class Proposals {
             RaftSender sender,
             ShardStateMachine stateMachine,
             Membership membership,
-            PeerMonitor monitor) {
+            PeerPoller monitor) {
         this.info = info;
         this.ratis = ratis;
         this.sender = sender;

@@ -61,7 +61,7 @@ public final class RaftReplica implements AutoCloseable {
     private final StoreMember self;
     private final @Nullable String zone;
     private final NodeIdentity identity;
-    private final PeerMonitor monitor;
+    private final PeerPoller monitor;
     private final VoteGuard guard;
     private final VoterListCheck voterListCheck = new VoterListCheck();
     private final ReadIndexTracker readIndexes;
@@ -94,7 +94,7 @@ public final class RaftReplica implements AutoCloseable {
             Path raftDirectory,
             Path rowsDirectory,
             PeerClient client,
-            PeerMonitor monitor,
+            PeerPoller monitor,
             ReplicaEvents events)
             throws IOException {
         this.identity = identity;

@@ -81,7 +81,7 @@ final class EntryRelayTest {
         try (PeerClient client = new PeerClient(Credentials.NONE);
                 PeerServer _ = new PeerServer(
                         options.host(), options.initialVoters().getFirst().peerPort(), Credentials.NONE, handler)) {
-            PeerMonitor monitor = new PeerMonitor(
+            PeerPoller monitor = new PeerPoller(
                     options,
                     client,
                     ReplicaEvents.register(Metrics.createRegistry(), Tags.empty()),

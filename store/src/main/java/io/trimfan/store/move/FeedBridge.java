@@ -32,7 +32,7 @@ final class FeedBridge implements FeedSubscription {
 
     private record HeldChanges(long nanos, Scope scope, List<RowTransition> transitions) {}
 
-    private record Proof(long fromNanos, long toNanos) {}
+    private record ProvenInterval(long fromNanos, long toNanos) {}
 
     private final ChangeListener listener;
     private final Consumer<StoreBackend> moveListener;
@@ -107,7 +107,7 @@ final class FeedBridge implements FeedSubscription {
     private final class Branch implements ChangeListener {
         private final StoreBackend store;
         private final ShardMapping mapping;
-        private final @Nullable Proof[] proofs;
+        private final @Nullable ProvenInterval[] proofs;
         private final Deque<HeldChanges> heldChanges = new ArrayDeque<>();
         private int heldChangeCount;
 
@@ -120,7 +120,7 @@ final class FeedBridge implements FeedSubscription {
         Branch(StoreBackend store, ShardMapping mapping) {
             this.store = store;
             this.mapping = mapping;
-            proofs = new Proof[mapping.actualCount()];
+            proofs = new ProvenInterval[mapping.actualCount()];
         }
 
         @Override
@@ -163,10 +163,10 @@ final class FeedBridge implements FeedSubscription {
         public void onProof(int shard, long fromNanos, long toNanos) {
             synchronized (FeedBridge.this) {
                 if (equals(activeBranch) && (minToNanos == null || toNanos - minToNanos >= 0)) {
-                    proofs[shard] =
-                            new Proof(minFromNanos == null ? fromNanos : selectLater(fromNanos, minFromNanos), toNanos);
+                    proofs[shard] = new ProvenInterval(
+                            minFromNanos == null ? fromNanos : selectLater(fromNanos, minFromNanos), toNanos);
                     for (int knownShard : mapping.listKnownShards(shard).toArray()) {
-                        Proof proof = findCommonProof(knownShard);
+                        ProvenInterval proof = findCommonProof(knownShard);
                         if (proof != null) {
                             provenNanos[knownShard] = proof.toNanos;
                             listener.onProof(knownShard, proof.fromNanos, proof.toNanos);
@@ -179,16 +179,16 @@ final class FeedBridge implements FeedSubscription {
         }
 
         /** Returns the period that is proven for every shard with entities of {@code knownShard}. */
-        private @Nullable Proof findCommonProof(int knownShard) {
-            Proof common = null;
+        private @Nullable ProvenInterval findCommonProof(int knownShard) {
+            ProvenInterval common = null;
             for (int shard : mapping.listActualShards(knownShard).toArray()) {
-                Proof proof = proofs[shard];
+                ProvenInterval proof = proofs[shard];
                 if (proof == null) {
                     return null;
                 }
                 common = common == null
                         ? proof
-                        : new Proof(
+                        : new ProvenInterval(
                                 selectLater(common.fromNanos, proof.fromNanos),
                                 common.toNanos - proof.toNanos < 0 ? common.toNanos : proof.toNanos);
             }

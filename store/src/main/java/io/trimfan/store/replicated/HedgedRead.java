@@ -43,7 +43,7 @@ final class HedgedRead<R extends Reply> {
 
     private static final int MAX_SAVED_HEDGE_COUNT = 64;
 
-    private final ConnectionPool pool;
+    private final NodeConnectionPool pool;
     private final int shard;
     private final HedgePolicy policy;
     private final Scheduler scheduler;
@@ -58,7 +58,7 @@ final class HedgedRead<R extends Reply> {
     private @Nullable R staleReply;
     private @Nullable Throwable lastFailure;
 
-    HedgedRead(ConnectionPool pool, int shard, HedgePolicy policy, Scheduler scheduler, Request<R> request) {
+    HedgedRead(NodeConnectionPool pool, int shard, HedgePolicy policy, Scheduler scheduler, Request<R> request) {
         this.pool = pool;
         this.shard = shard;
         this.policy = policy;

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicatedBackend implements StoreBackend {
     private final NodeConnector connector;
     private final UUID storeId;
-    private final ConnectionPool pool;
+    private final NodeConnectionPool pool;
     private final List<ShardClient> shards;
     private final long clientId = new SecureRandom().nextLong();
     private final Map<Integer, ShardWriter> markWriters = new ConcurrentHashMap<>();
@@ -56,7 +56,7 @@ public final class ReplicatedBackend implements StoreBackend {
         this.connector = connector;
         NodeStatus status = StoreStatusClient.discoverStore(uri, connector);
         storeId = requireNonNull(status.storeId());
-        pool = new ConnectionPool(
+        pool = new NodeConnectionPool(
                 connector.getScheduler(), connector::connectUnlessClosing, uri.addresses(), storeId, zone);
         shards = IntStream.range(0, status.shardCount())
                 .mapToObj(shard -> new ShardClient(shard, connector, pool))

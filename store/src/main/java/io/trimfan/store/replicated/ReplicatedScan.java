@@ -27,7 +27,7 @@ final class ReplicatedScan implements StoreScan {
     private final Set<GroupLayout> layouts = new LinkedHashSet<>();
 
     /** Takes the snapshots of all shards. */
-    ReplicatedScan(NodeConnector connector, ConnectionPool pool, List<ShardClient> shards, boolean isImporter) {
+    ReplicatedScan(NodeConnector connector, NodeConnectionPool pool, List<ShardClient> shards, boolean isImporter) {
         request = new Request.Scan(isImporter);
         this.connector = connector;
         try {
@@ -38,7 +38,7 @@ final class ReplicatedScan implements StoreScan {
         }
     }
 
-    private void openShard(ConnectionPool pool, ShardClient shard) {
+    private void openShard(NodeConnectionPool pool, ShardClient shard) {
         // After this read, the pool knows of a replica that has caught up.
         startIndexes.put(shard, fetchCommitIndex(shard));
         NodeConnection connection = awaitResult(connector.submitOperation(() -> connector.connect(Collections.min(

@@ -40,7 +40,7 @@ final class ReplicatedWriter implements ChangeWriter {
     private static final int BATCH_BYTES = 1 << 20;
 
     private final NodeConnector connector;
-    private final ConnectionPool pool;
+    private final NodeConnectionPool pool;
     private final LayoutCache layouts;
     private final List<ShardWriter> writers = new ArrayList<>();
     private final List<WriteQueue> queues = new ArrayList<>();
@@ -49,7 +49,7 @@ final class ReplicatedWriter implements ChangeWriter {
 
     ReplicatedWriter(
             NodeConnector connector,
-            ConnectionPool pool,
+            NodeConnectionPool pool,
             List<ShardClient> shards,
             LayoutCache layouts,
             IntFunction<ShardWriter> writerFactory) {

@@ -14,12 +14,12 @@ import java.util.concurrent.CompletableFuture;
 final class ShardClient {
     private final int shard;
     private final NodeConnector connector;
-    private final ConnectionPool pool;
+    private final NodeConnectionPool pool;
     private final HedgePolicy hedgePolicy = HedgedRead.createPolicy();
     private final ChangeIndexes ownWrites = new ChangeIndexes();
     private final ChangeIndexes reportedChanges = new ChangeIndexes();
 
-    ShardClient(int shard, NodeConnector connector, ConnectionPool pool) {
+    ShardClient(int shard, NodeConnector connector, NodeConnectionPool pool) {
         this.shard = shard;
         this.connector = connector;
         this.pool = pool;

@@ -45,7 +45,7 @@ final class ShardWriter {
     private final UUID writerId;
     private final Runnable pauseListener;
     private final int shard;
-    private final ConnectionPool pool;
+    private final NodeConnectionPool pool;
     private final Scheduler scheduler;
     private long nextSequence;
     private @Nullable NodeConnection failedReplica;
@@ -55,7 +55,7 @@ final class ShardWriter {
     private volatile @Nullable TrimfanException outage;
 
     /** {@code pauseListener} runs after each refusal by a move's pause, which is repeated like any failed attempt. */
-    ShardWriter(int shard, ConnectionPool pool, Scheduler scheduler, long clientId, Runnable pauseListener) {
+    ShardWriter(int shard, NodeConnectionPool pool, Scheduler scheduler, long clientId, Runnable pauseListener) {
         writerId = new UUID(clientId, UUID.randomUUID().getLeastSignificantBits());
         this.pauseListener = pauseListener;
         this.shard = shard;

@@ -39,14 +39,15 @@ final class NodeMonitor implements AutoCloseable {
      *
      * @param info null if the poll failed
      */
-    record Proof(Status status, String detail, @Nullable ServerInfo info, long generation, long requestNanos) {
+    record PollResult(
+            Status status, String detail, @Nullable ServerInfo info, long generation, long requestNanos) {
 
         String getRunId() {
             return info == null ? "" : info.getRunId();
         }
 
         @CanIgnoreReturnValue
-        Proof checkProven() {
+        PollResult checkProven() {
             if (status != Status.PROVEN) {
                 throw new TrimfanException(Code.UNAVAILABLE, "%s", detail);
             }
@@ -59,7 +60,7 @@ final class NodeMonitor implements AutoCloseable {
 
     private final ValkeyNode node;
     private final Semaphore pollRequests = new Semaphore(0);
-    private volatile Proof proof = createFailure("the feature store has not answered yet", System.nanoTime());
+    private volatile PollResult pollResult = createFailure("the feature store has not answered yet", System.nanoTime());
     private volatile long addressConfirmedNanos = System.nanoTime();
     private volatile boolean isReplicaMissing;
     private volatile boolean hasMoveMark;
@@ -67,7 +68,7 @@ final class NodeMonitor implements AutoCloseable {
     private volatile boolean closed;
 
     @GuardedBy("this")
-    private CompletableFuture<Proof> nextProof = new CompletableFuture<>();
+    private CompletableFuture<PollResult> nextPollResult = new CompletableFuture<>();
 
     private final AtomicLong generation = new AtomicLong();
 
@@ -96,10 +97,10 @@ final class NodeMonitor implements AutoCloseable {
         return hasMoveMark;
     }
 
-    Proof getLatestProof() {
-        Proof latest = proof;
+    PollResult getLatestPollResult() {
+        PollResult latest = pollResult;
         return latest.status == Status.PROVEN && hasElapsed(latest.requestNanos, PROOF_LIFETIME)
-                ? new Proof(
+                ? new PollResult(
                         Status.UNPROVEN,
                         describeServer("does not answer"),
                         null,
@@ -109,33 +110,33 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     /** Returns a proof that has not expired, or fails. It waits for a poll only if that is likely to succeed. */
-    CompletableFuture<Proof> getCurrentProof() {
-        Proof latest = proof;
+    CompletableFuture<PollResult> getProvenPollResult() {
+        PollResult latest = pollResult;
         if (latest.status == Status.PROVEN && !hasElapsed(latest.requestNanos, PROOF_LIFETIME)) {
             return completedFuture(latest);
         }
         boolean mayHaveChanged = !polled || (latest.info != null && latest.status != Status.REGRESSED);
-        return (mayHaveChanged ? requestPoll() : completedFuture(latest)).thenApply(Proof::checkProven);
+        return (mayHaveChanged ? requestPoll() : completedFuture(latest)).thenApply(PollResult::checkProven);
     }
 
     /** Returns the result of a poll that starts after this call, and soon. */
-    synchronized CompletableFuture<Proof> requestPoll() {
+    synchronized CompletableFuture<PollResult> requestPoll() {
         if (pollRequests.availablePermits() == 0) {
             pollRequests.release();
         }
-        return nextProof;
+        return nextPollResult;
     }
 
     private void runPolls() {
         while (!closed) {
-            CompletableFuture<Proof> result;
+            CompletableFuture<PollResult> result;
             synchronized (this) {
-                result = nextProof;
-                nextProof = new CompletableFuture<>();
+                result = nextPollResult;
+                nextPollResult = new CompletableFuture<>();
                 pollRequests.drainPermits();
             }
             long startNanos = System.nanoTime();
-            Proof outcome = renewProof(startNanos);
+            PollResult outcome = renewPollResult(startNanos);
             result.complete(outcome);
 
             Uninterruptibles.sleepUninterruptibly(MIN_POLL_INTERVAL);
@@ -148,22 +149,22 @@ final class NodeMonitor implements AutoCloseable {
         requestPoll().complete(createFailure("the feature store's connection is closed", System.nanoTime()));
     }
 
-    private Proof renewProof(long startNanos) {
+    private PollResult renewPollResult(long startNanos) {
         try {
-            updateProof(pollWithRetry());
-            return proof;
+            updatePollResult(pollWithRetry());
+            return pollResult;
         } catch (RuntimeException e) {
-            Proof failure = createFailure(StoreFutures.translateFailure(e).getMessage(), startNanos);
+            PollResult failure = createFailure(StoreFutures.translateFailure(e).getMessage(), startNanos);
             // A closed connection says nothing about the server, so its proof holds until it expires.
-            if (proof.status != Status.PROVEN || !ValkeyConnection.isConnectionLoss(e)) {
-                updateProof(failure);
+            if (pollResult.status != Status.PROVEN || !ValkeyConnection.isConnectionLoss(e)) {
+                updatePollResult(failure);
             }
             return failure;
         }
     }
 
     /** The first attempt may find its connection closed. */
-    private Proof pollWithRetry() {
+    private PollResult pollWithRetry() {
         try {
             return pollServer();
         } catch (RuntimeException e) {
@@ -174,7 +175,7 @@ final class NodeMonitor implements AutoCloseable {
         }
     }
 
-    private Proof pollServer() {
+    private PollResult pollServer() {
         long requestNanos = System.nanoTime();
         ValkeyConnection connection = awaitResult(node.getControlConnection());
         ServerInfo info = ServerInfo.parse(awaitResult(connection.getCommands().info("all")));
@@ -184,7 +185,7 @@ final class NodeMonitor implements AutoCloseable {
         prepareConnections(connection, info);
         if (!info.isPrimary()) {
             lineage = null;
-            return new Proof(
+            return new PollResult(
                     Status.UNPROVEN, describeServer("is a replica, expected a primary"), info, 0, requestNanos);
         }
         hasMoveMark = awaitResult(connection.getCommands().exists(ValkeyKeys.MOVE_MARK)) > 0;
@@ -218,7 +219,7 @@ final class NodeMonitor implements AutoCloseable {
         }
     }
 
-    private Proof proveHistory(ValkeyConnection connection, ServerInfo info, long requestNanos) {
+    private PollResult proveHistory(ValkeyConnection connection, ServerInfo info, long requestNanos) {
         // Other processes may have recorded commits that this one has missed. Rows that are read first would stay
         // cached.
         if (!info.getReplicationId().equals(comparedReplicationId) || hasElapsed(comparisonNanos, PROOF_LIFETIME)) {
@@ -239,9 +240,9 @@ final class NodeMonitor implements AutoCloseable {
                 // The poll counts as failed, since other connections will not find the loss.
                 String detail =
                         describeServer(problem) + ". Recording the loss in it failed: " + comparison.noteError();
-                return new Proof(Status.REGRESSED, detail, null, 0, requestNanos);
+                return new PollResult(Status.REGRESSED, detail, null, 0, requestNanos);
             }
-            return new Proof(Status.REGRESSED, describeServer(problem), info, 0, requestNanos);
+            return new PollResult(Status.REGRESSED, describeServer(problem), info, 0, requestNanos);
         }
         if (!node.isRebuildable()
                 && !(info.listOnlineReplicas().isEmpty()
@@ -253,7 +254,7 @@ final class NodeMonitor implements AutoCloseable {
         if (isReplicaMissing && hasElapsed(addressConfirmedNanos, ADDRESS_CHECK_TIMEOUT)) {
             lineage = null;
             String problem = "lacks a replica, and its address takes no new connection, so it may have been replaced";
-            return new Proof(Status.UNPROVEN, describeServer(problem), info, 0, requestNanos);
+            return new PollResult(Status.UNPROVEN, describeServer(problem), info, 0, requestNanos);
         }
         // SWAPDB replaces every row, and key tracking does not report it. CONFIG RESETSTAT could hide one.
         Lineage currentLineage =
@@ -263,7 +264,7 @@ final class NodeMonitor implements AutoCloseable {
             generation.incrementAndGet();
         }
         commandCount = info.getCommandCount();
-        return new Proof(Status.PROVEN, "", info, generation.get(), requestNanos);
+        return new PollResult(Status.PROVEN, "", info, generation.get(), requestNanos);
     }
 
     /**
@@ -274,16 +275,16 @@ final class NodeMonitor implements AutoCloseable {
         return isReplicaMissing ? Math.max(0, timeNanos - addressConfirmedNanos - ADDRESS_CHECK_LIFETIME.toNanos()) : 0;
     }
 
-    private void updateProof(Proof next) {
-        if (next.status == Status.REGRESSED && proof.status != Status.REGRESSED) {
+    private void updatePollResult(PollResult next) {
+        if (next.status == Status.REGRESSED && pollResult.status != Status.REGRESSED) {
             logger.info("{}", next.detail);
         }
-        proof = next;
+        pollResult = next;
         polled = true;
     }
 
-    private static Proof createFailure(@Nullable String detail, long requestNanos) {
-        return new Proof(Status.UNPROVEN, String.valueOf(detail), null, 0, requestNanos);
+    private static PollResult createFailure(@Nullable String detail, long requestNanos) {
+        return new PollResult(Status.UNPROVEN, String.valueOf(detail), null, 0, requestNanos);
     }
 
     private String describeServer(String problem) {
@@ -293,7 +294,7 @@ final class NodeMonitor implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        proof = createFailure("the feature store's connection is closed", System.nanoTime());
+        pollResult = createFailure("the feature store's connection is closed", System.nanoTime());
         pollRequests.release();
     }
 }

@@ -49,9 +49,9 @@ record ValkeyCommitTracker(ValkeyNode node, @Nullable AofSyncer aofSyncer, Atomi
 
     @Override
     public void checkPollSucceeds() {
-        NodeMonitor.Proof proof = awaitResult(node.getMonitor().requestPoll());
-        if (proof.info() == null) {
-            proof.checkProven();
+        NodeMonitor.PollResult pollResult = awaitResult(node.getMonitor().requestPoll());
+        if (pollResult.info() == null) {
+            pollResult.checkProven();
         }
     }
 

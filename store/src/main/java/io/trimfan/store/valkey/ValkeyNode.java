@@ -11,7 +11,7 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.store.backend.ShardState;
 import io.trimfan.store.backend.ShardState.Status;
 import io.trimfan.store.backend.StoreUri;
-import io.trimfan.store.valkey.NodeMonitor.Proof;
+import io.trimfan.store.valkey.NodeMonitor.PollResult;
 import io.trimfan.store.valkey.ValkeyConnector.Timeouts;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -96,9 +96,14 @@ final class ValkeyNode implements AutoCloseable {
     }
 
     ShardState getState() {
-        Proof proof = monitor.getLatestProof();
+        PollResult pollResult = monitor.getLatestPollResult();
         return new ShardState(
-                address, proof.status(), proof.getRunId(), proof.generation(), proof.requestNanos(), proof.detail());
+                address,
+                pollResult.status(),
+                pollResult.getRunId(),
+                pollResult.generation(),
+                pollResult.requestNanos(),
+                pollResult.detail());
     }
 
     HostAndPort getAddress() {
@@ -134,22 +139,22 @@ final class ValkeyNode implements AutoCloseable {
 
     /** Returns a connection to a proven primary. In steady state the result is complete, and costs no command. */
     CompletableFuture<ValkeyConnection> getProvenConnection(Purpose purpose) {
-        return monitor.getCurrentProof()
-                .thenCompose(proof -> getUnprovenConnection(purpose)
-                        .thenCompose(connection -> connection.getRunId().equals(proof.getRunId())
+        return monitor.getProvenPollResult()
+                .thenCompose(pollResult -> getUnprovenConnection(purpose)
+                        .thenCompose(connection -> connection.getRunId().equals(pollResult.getRunId())
                                 ? completedFuture(connection)
                                 : reconcileConnection(purpose, connection)));
     }
 
     /** Either the proof or {@code connection} is from before a restart, or a change of the address's server. */
     private CompletableFuture<ValkeyConnection> reconcileConnection(Purpose purpose, ValkeyConnection connection) {
-        return monitor.requestPoll().thenCompose(proof -> {
-            proof.checkProven();
-            if (!connection.getRunId().equals(proof.getRunId())) {
+        return monitor.requestPoll().thenCompose(pollResult -> {
+            pollResult.checkProven();
+            if (!connection.getRunId().equals(pollResult.getRunId())) {
                 connection.close();
             }
             return getUnprovenConnection(purpose)
-                    .thenCompose(current -> current.getRunId().equals(proof.getRunId())
+                    .thenCompose(current -> current.getRunId().equals(pollResult.getRunId())
                             ? completedFuture(current)
                             : failedFuture(new TrimfanException(
                                     Code.UNAVAILABLE,
@@ -168,8 +173,8 @@ final class ValkeyNode implements AutoCloseable {
 
     /** Whether the address now leads to another primary than {@code connection} does. */
     boolean hasOtherPrimary(ValkeyConnection connection) {
-        Proof proof = monitor.getLatestProof();
-        return proof.status() == Status.PROVEN && !proof.getRunId().equals(connection.getRunId());
+        PollResult pollResult = monitor.getLatestPollResult();
+        return pollResult.status() == Status.PROVEN && !pollResult.getRunId().equals(connection.getRunId());
     }
 
     /** Reports a reply that contradicts the latest proof. */

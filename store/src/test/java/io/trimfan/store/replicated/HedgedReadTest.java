@@ -41,7 +41,7 @@ class HedgedReadTest {
     private final ManualScheduler scheduler = new ManualScheduler();
     private final List<FakeNode> nodes =
             IntStream.range(0, REPLICA_COUNT).mapToObj(FakeNode::new).toList();
-    private final ConnectionPool pool = new ConnectionPool(
+    private final NodeConnectionPool pool = new NodeConnectionPool(
             scheduler,
             address -> nodes.get(address.getPort()).openConnection(),
             nodes.stream().map(node -> node.connection.getAddress()).toList(),

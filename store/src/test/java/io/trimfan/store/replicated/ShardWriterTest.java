@@ -132,7 +132,7 @@ class ShardWriterTest {
                 }
             }
         });
-        ConnectionPool pool = new ConnectionPool(
+        NodeConnectionPool pool = new NodeConnectionPool(
                 scheduler,
                 _ -> connection.sendRequest(new Request.ReadStatus()).thenApply(_ -> connection),
                 List.of(connection.getAddress()),

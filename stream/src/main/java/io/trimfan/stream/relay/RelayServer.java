@@ -4,7 +4,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.node.Credentials;
 import io.trimfan.stream.serving.SessionServer;
 import io.trimfan.stream.serving.SubscriptionSender;
-import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.RelayOffer;
@@ -29,7 +29,7 @@ public final class RelayServer extends SessionServer {
 
     /** {@code byteListener} gets the length of each frame of a subscription. */
     public RelayServer(Credentials credentials, IntConsumer byteListener) {
-        super(credentials, new PublisherStatus(0, false, false, false, History.EMPTY, ""));
+        super(credentials, new PublisherStatus(0, false, false, false, EpochHistory.EMPTY, ""));
         this.byteListener = byteListener;
     }
 

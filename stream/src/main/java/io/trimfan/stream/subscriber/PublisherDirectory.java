@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.trimfan.node.Credentials;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
-import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.ResidentSetStatus;
 import io.trimfan.stream.wire.WireWriter;
@@ -237,7 +237,7 @@ public final class PublisherDirectory {
             return Objects.requireNonNull(status);
         }
 
-        History.Epoch getEpoch() {
+        EpochHistory.Epoch getEpoch() {
             return getStatus().history().selectLatest();
         }
 

@@ -1,7 +1,7 @@
 package io.trimfan.stream.subscriber;
 
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
-import io.trimfan.stream.wire.History;
 import io.trimfan.stream.wire.Progress;
 import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.SubscriptionRequest;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes and applies one kind of subscription. */
 public interface StreamConsumer {
     /** Begins a connection to a publisher that has {@code history}. */
-    SubscriptionRequest startConnection(History history);
+    SubscriptionRequest startConnection(EpochHistory history);
 
     /** {@code clockOffsetNanos} converts the publisher's times. */
     void onFrame(FrameKind kind, WireReader reader, int frameLength, long clockOffsetNanos);

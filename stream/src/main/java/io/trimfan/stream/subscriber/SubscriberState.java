@@ -1,7 +1,7 @@
 package io.trimfan.stream.subscriber;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.stream.wire.History;
+import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.Position;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.StreamPosition;
@@ -15,11 +15,11 @@ import java.util.BitSet;
 public final class SubscriberState {
     private final BatchIndex batches = new BatchIndex();
     private final BitSet forkedOrdinals = new BitSet();
-    private History history = History.EMPTY;
+    private EpochHistory history = EpochHistory.EMPTY;
     private Position position = Position.ofBatch(0);
     private int lastBatch;
 
-    public History getHistory() {
+    public EpochHistory getHistory() {
         return history;
     }
 
@@ -57,7 +57,7 @@ public final class SubscriberState {
     }
 
     /** Voids the batches that {@code newHistory} does not include. */
-    public void adoptHistory(History newHistory) {
+    public void adoptHistory(EpochHistory newHistory) {
         int lastCommonBatch = history.findLastCommonBatch(newHistory);
         for (int ordinal = batches.findNextChange(0, lastCommonBatch);
                 ordinal != BatchIndex.NONE;

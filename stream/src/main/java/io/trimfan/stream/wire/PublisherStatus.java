@@ -10,4 +10,4 @@ package io.trimfan.stream.wire;
  * @param storeId the feature store that its proofs hold for, or an empty string if that is unknown
  */
 public record PublisherStatus(
-        long instanceId, boolean active, boolean ready, boolean lagging, History history, String storeId) {}
+        long instanceId, boolean active, boolean ready, boolean lagging, EpochHistory history, String storeId) {}

@@ -8,11 +8,11 @@ import io.trimfan.transport.Message.Welcome;
 import io.trimfan.transport.ProtocolException;
 
 /** The first exchange of a connection, which proves that the expected leaf answers, and selects the protocol version. */
-final class Handshake {
+final class LeafHandshake {
     private final LeafIdentity identity;
     private int protocolVersion;
 
-    Handshake(LeafIdentity identity) {
+    LeafHandshake(LeafIdentity identity) {
         this.identity = identity;
     }
 

@@ -2,12 +2,12 @@ package io.trimfan.stream.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.trimfan.stream.wire.History.Epoch;
+import io.trimfan.stream.wire.EpochHistory.Epoch;
 import org.junit.jupiter.api.Test;
 
-final class HistoryTest {
-    private static final History FIRST = History.EMPTY.appendEpoch(new Epoch(1, 11, 0));
-    private static final History SECOND = FIRST.appendEpoch(new Epoch(2, 22, 100));
+final class EpochHistoryTest {
+    private static final EpochHistory FIRST = EpochHistory.EMPTY.appendEpoch(new Epoch(1, 11, 0));
+    private static final EpochHistory SECOND = FIRST.appendEpoch(new Epoch(2, 22, 100));
 
     @Test
     void lastCommonBatchIsTheEarliestAtWhichEitherSideLeftTheCommonEpoch() {
@@ -22,9 +22,9 @@ final class HistoryTest {
 
     @Test
     void unrelatedOrForgottenEpochsShareNoBatch() {
-        assertThat(FIRST.findLastCommonBatch(History.EMPTY.appendEpoch(new Epoch(1, 12, 0))))
+        assertThat(FIRST.findLastCommonBatch(EpochHistory.EMPTY.appendEpoch(new Epoch(1, 12, 0))))
                 .isZero();
-        History history = FIRST;
+        EpochHistory history = FIRST;
         for (int number = 2; number < 100; number++) {
             history = history.appendEpoch(new Epoch(number, number, 100 * number));
         }

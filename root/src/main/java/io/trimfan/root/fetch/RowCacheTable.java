@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The storage of a {@link RowCache} for one scope: a bounded map from entity to row, which keeps the revision and shape
  * of many more rows than it keeps the values of. Thread-safe, and reads take no lock.
  */
-final class RowTable {
+final class RowCacheTable {
     /*
      * Every row's values are appended to the ring, so they last for one revolution. When a slab is dropped, its most
      * recently used rows are appended again. On average they may fill half of a slab, which bounds both the copying
@@ -54,7 +54,7 @@ final class RowTable {
     @GuardedBy("this")
     private int retentionCredit;
 
-    RowTable(long capacityBytes) {
+    RowCacheTable(long capacityBytes) {
         index = new RowIndex(capacityBytes / INDEX_DIVISOR);
         ringCapacityBytes = capacityBytes - capacityBytes / INDEX_DIVISOR;
         storage = new Storage(new RowShapes(), new SlabRing(ringCapacityBytes));

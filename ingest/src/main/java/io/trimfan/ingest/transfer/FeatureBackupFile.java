@@ -22,12 +22,12 @@ import java.util.function.Consumer;
  * is an int32 count of entities, each a uint8 that is 1 for a candidate, an int64 ID, the row and the metadata. Every byte
  * string follows its int32 length.
  */
-final class BackupFile implements StoreScan {
+final class FeatureBackupFile implements StoreScan {
     private final DataInputStream input;
     private final List<GroupLayout> layouts = new ArrayList<>();
 
     /** Opens a file whose checksum has been verified. */
-    BackupFile(Path file) {
+    FeatureBackupFile(Path file) {
         try {
             input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
             for (int count = input.readInt(); count > 0; count--) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The untrimmed values of one user, one context and a block of candidates and pairs, straight from the generator, with
  * one array per element of a feature. The user and the context are row 0. Not thread-safe.
  */
-final class RowBlock {
+final class GeneratedRowBlock {
 
     static final int MAX_ROW_COUNT = 512;
 
@@ -68,7 +68,7 @@ final class RowBlock {
     private final int[] rowScratch = new int[MAX_ROW_COUNT];
     private final long[] bitScratch = new long[MAX_ROW_COUNT];
 
-    RowBlock(Layout layout) {
+    GeneratedRowBlock(Layout layout) {
         columns = new float[layout.columnCount][];
         for (Slot slot : layout.slotByName.values()) {
             Feature definition = slot.feature().getDefinition();

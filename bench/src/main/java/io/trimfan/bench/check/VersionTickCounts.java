@@ -8,19 +8,19 @@ import java.util.TreeMap;
  *
  * @param countByTick its partition results with at least one score, by the tick in which their requests were scheduled
  */
-public record VersionCounts(NavigableMap<Integer, Long> countByTick) {
+public record VersionTickCounts(NavigableMap<Integer, Long> countByTick) {
     /** Ticks count from the end of the warm-up. */
     public static final int TICKS_PER_SECOND = 10;
 
-    public static VersionCounts createEmpty() {
-        return new VersionCounts(new TreeMap<>());
+    public static VersionTickCounts createEmpty() {
+        return new VersionTickCounts(new TreeMap<>());
     }
 
     public void addResult(double scheduledAt) {
         countByTick.merge((int) (scheduledAt * TICKS_PER_SECOND), 1L, Long::sum);
     }
 
-    void addAll(VersionCounts other) {
+    void addAll(VersionTickCounts other) {
         other.countByTick.forEach((tick, count) -> countByTick.merge(tick, count, Long::sum));
     }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the content of the row revision that a response names. Immutable. */
-final class RowIndex {
+final class RowRevisionIndex {
     /** One revision of one entity's row. */
     static final class RowVersion {
         private final Scope scope;
@@ -97,7 +97,7 @@ final class RowIndex {
     private final Map<Long, RowVersion> otherRowByRevision = new HashMap<>();
     private final Map<Long, RowWrite> creationById = new HashMap<>();
 
-    RowIndex(Workload workload, List<RowWrite> writes) {
+    RowRevisionIndex(Workload workload, List<RowWrite> writes) {
         latestUsers = new LatestRows(workload.userCount());
         latestCandidates = new LatestRows(workload.candidateCount());
         for (RowWrite write : writes) {

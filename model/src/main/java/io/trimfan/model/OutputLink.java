@@ -6,9 +6,9 @@ import java.util.Locale;
  * Converts a raw score to a prediction: {@code (float) function(scale * rawScore)}. It computes in float64 with
  * {@link StrictMath}, so every CPU returns the same bits.
  */
-public record Link(Link.Function function, double scale) {
-    public static final Link IDENTITY = of(Function.IDENTITY);
-    public static final Link SIGMOID = of(Function.SIGMOID);
+public record OutputLink(OutputLink.Function function, double scale) {
+    public static final OutputLink IDENTITY = of(Function.IDENTITY);
+    public static final OutputLink SIGMOID = of(Function.SIGMOID);
 
     // XGBoost clamps the argument so that its float32 exponential does not overflow.
     private static final double MIN_CLAMPED_SIGMOID_ARGUMENT = -88.7f;
@@ -29,8 +29,8 @@ public record Link(Link.Function function, double scale) {
         }
     }
 
-    public static Link of(Function function) {
-        return new Link(function, 1);
+    public static OutputLink of(Function function) {
+        return new OutputLink(function, 1);
     }
 
     public float apply(double rawScore) {

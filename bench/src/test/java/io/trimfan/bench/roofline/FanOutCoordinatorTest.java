@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class FanOutTest {
+class FanOutCoordinatorTest {
     @Test
     void rootsSpreadOverAllReplicas() {
         FanOutPlan plan = createPlan(

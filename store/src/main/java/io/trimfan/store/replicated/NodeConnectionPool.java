@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a connection to every address that the URI or a member names. A connection serves the shard that its node reports,
  * whatever was at that address before, and none if the node belongs to another store. Only the event loop may use it.
  */
-final class ConnectionPool {
-    private static final Logger logger = LoggerFactory.getLogger(ConnectionPool.class);
+final class NodeConnectionPool {
+    private static final Logger logger = LoggerFactory.getLogger(NodeConnectionPool.class);
     private static final long REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     /** The state of one address. */
@@ -49,7 +49,7 @@ final class ConnectionPool {
     private final Map<Integer, ShardTime> timesByShard = new HashMap<>();
     private volatile long lastHandshakeNanos = System.nanoTime();
 
-    ConnectionPool(
+    NodeConnectionPool(
             Scheduler scheduler,
             Function<HostAndPort, CompletableFuture<NodeConnection>> connector,
             List<HostAndPort> seeds,

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The rows by ordinal, each with the batches that last changed its state and its content. Only the publisher's own thread changes
  * it, inside {@link #applyChange}. The serving threads hold {@link #getReadLock} while they encode one block.
  */
-public final class RowTable {
+public final class PublishedRowTable {
     public static final int NO_ORDINAL = OrdinalMap.ABSENT;
 
     /** An upper bound on the arrays below and the indexes, with their room for growth. */

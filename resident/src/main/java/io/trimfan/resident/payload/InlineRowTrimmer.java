@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Trims a payload's inline rows to the candidate features of one signature. Not thread-safe. */
-final class RowTrimmer {
+final class InlineRowTrimmer {
     /** A group has several layouts only if the store was written under several catalogs. */
     private static final int MAX_LAYOUT_COUNT = 8;
 
@@ -51,7 +51,7 @@ final class RowTrimmer {
     private final int paddingBitCount;
     private final long minRowBitCount;
 
-    RowTrimmer(Signature signature) {
+    InlineRowTrimmer(Signature signature) {
         List<GroupLayout> targets = ResidentFormat.createLayouts(signature);
         groups = targets.stream().map(Group::new).toList();
         paddingBitCount =

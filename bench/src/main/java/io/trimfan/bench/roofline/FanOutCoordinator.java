@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * The roofline of resident rows on separate machines: a hedged fan-out of fixed frames to leaves that only spin. This
  * class coordinates the {@link FanOutRoot}s, and reports.
  */
-public final class FanOut {
+public final class FanOutCoordinator {
     /** The rest of a deadline of 120 ms is for the client and the store. */
     private static final double LATE_MILLIS = 100;
 
@@ -68,7 +68,7 @@ public final class FanOut {
         }
     }
 
-    private FanOut() {}
+    private FanOutCoordinator() {}
 
     /** Waits at {@code address} for the plan's roots, runs all steps, and measures {@code hosts} during each. */
     public static Result runMeasurement(FanOutPlan plan, List<Host> hosts, HostAndPort address, Credentials credentials)

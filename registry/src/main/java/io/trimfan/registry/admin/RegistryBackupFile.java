@@ -30,7 +30,7 @@ import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 
 /** A ZIP archive of the registry's records, its catalog, and each artifact as it was published. */
-final class BackupFile implements Closeable {
+final class RegistryBackupFile implements Closeable {
     /** The top directory is the format version. */
     private static final String PREFIX = "trimfan-backup-v1/";
 
@@ -67,7 +67,7 @@ final class BackupFile implements Closeable {
 
     private final ZipFile archive;
 
-    private BackupFile(ZipFile archive) {
+    private RegistryBackupFile(ZipFile archive) {
         this.archive = archive;
     }
 
@@ -109,9 +109,9 @@ final class BackupFile implements Closeable {
         }
     }
 
-    static BackupFile open(Path file) throws IOException {
+    static RegistryBackupFile open(Path file) throws IOException {
         try {
-            return new BackupFile(new ZipFile(file.toFile()));
+            return new RegistryBackupFile(new ZipFile(file.toFile()));
         } catch (ZipException e) {
             throw new TrimfanException(
                     Code.DATA_LOSS, e, "%s is truncated or is not a backup: %s", file, e.getMessage());

@@ -12,7 +12,7 @@ import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /** The first bytes of a connection, which fix its frame sizes and the leaf's time per frame, so that frames need no header. */
-record Handshake(int requestSize, int replySize, int spinMicros) {
+record RooflineHandshake(int requestSize, int replySize, int spinMicros) {
     private static final int TOKEN_DIGEST_SIZE = 32;
     private static final int MAX_REPLY_SIZE = 1 << 24;
     static final int MAX_SPIN_MICROS = 100_000;
@@ -27,7 +27,7 @@ record Handshake(int requestSize, int replySize, int spinMicros) {
     }
 
     /** Returns null if the peer has another token or an invalid size. */
-    static @Nullable Handshake decode(ByteBuf input, Credentials credentials) {
+    static @Nullable RooflineHandshake decode(ByteBuf input, Credentials credentials) {
         boolean authorized = MessageDigest.isEqual(
                 ByteBufUtil.getBytes(input.readSlice(TOKEN_DIGEST_SIZE)), digestToken(credentials));
         int requestSize = input.readIntLE();
@@ -38,7 +38,7 @@ record Handshake(int requestSize, int replySize, int spinMicros) {
                         && requestSize > 0
                         && replySize > 0
                         && replySize <= MAX_REPLY_SIZE
-                ? new Handshake(requestSize, replySize, spinMicros)
+                ? new RooflineHandshake(requestSize, replySize, spinMicros)
                 : null;
     }
 

@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Trims the stored rows of one shape to those features of a signature that they have. Not thread-safe. */
-final class RowTrimmer {
+final class StoredRowTrimmer {
     private final Signature features;
     private final int[] groupIndexes;
     private final GroupConverter[] converters;
     private final int[] groupOffsets;
 
-    RowTrimmer(RowShape shape, Signature signature) {
+    StoredRowTrimmer(RowShape shape, Signature signature) {
         features = shape.selectFeatures(signature);
         List<GroupLayout> sources = shape.layouts();
         List<GroupLayout> targets = ResidentFormat.createLayouts(features);

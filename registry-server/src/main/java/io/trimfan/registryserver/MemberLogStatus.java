@@ -17,15 +17,15 @@ import org.apache.zookeeper.server.DataTree;
  * @param hasContent whether the log has a partition, a catalog or a model, other than those of an unfinished restore
  * @param committed whether the member has seen a quorum serve {@code cluster}, so that no election can discard it
  */
-record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean hasPartition, boolean committed) {
+record MemberLogStatus(int id, ClusterRecord cluster, boolean hasContent, boolean hasPartition, boolean committed) {
     private static final ClusterRecord NO_CLUSTER = new ClusterRecord("", 0);
 
-    static ClusterStatus createEmpty(int id) {
-        return new ClusterStatus(id, NO_CLUSTER, false, false, false);
+    static MemberLogStatus createEmpty(int id) {
+        return new MemberLogStatus(id, NO_CLUSTER, false, false, false);
     }
 
     /** The result is not {@link #committed}. */
-    static ClusterStatus readStatus(int id, DataTree tree) {
+    static MemberLogStatus readStatus(int id, DataTree tree) {
         try {
             ClusterRecord cluster = readRecord(tree, RegistryPaths.CLUSTER, ClusterRecord.class);
             boolean hasPartition = !readRecord(tree, RegistryPaths.TOPOLOGY, Topology.class)
@@ -34,14 +34,14 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
             boolean hasRecords = tree.getNode(RegistryPaths.CATALOG) != null
                     || !tree.getChildren(RegistryPaths.MODELS, null, null).isEmpty();
             boolean hasContent = hasPartition || (hasRecords && tree.getNode(RegistryPaths.RESTORE) == null);
-            return new ClusterStatus(id, cluster, hasContent, hasPartition, false);
+            return new MemberLogStatus(id, cluster, hasContent, hasPartition, false);
         } catch (NoNodeException | TrimfanException _) {
             return createEmpty(id);
         }
     }
 
-    ClusterStatus withCommitted(boolean isCommitted) {
-        return new ClusterStatus(id, cluster, hasContent, hasPartition, isCommitted);
+    MemberLogStatus withCommitted(boolean isCommitted) {
+        return new MemberLogStatus(id, cluster, hasContent, hasPartition, isCommitted);
     }
 
     boolean hasCluster() {
@@ -49,7 +49,7 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
     }
 
     /** Whether {@code other} has another cluster, which could overwrite this log's content. Only an operator can choose. */
-    boolean conflictsWith(ClusterStatus other) {
+    boolean conflictsWith(MemberLogStatus other) {
         return hasContent && other.hasCluster() && !hasSameCluster(other);
     }
 
@@ -57,32 +57,32 @@ record ClusterStatus(int id, ClusterRecord cluster, boolean hasContent, boolean 
      * Whether this log can be given up: its cluster is unused beside one with content, or a quorum has a later epoch of it.
      * One member's later epoch proves nothing, since it may have begun while the other disks were not mounted.
      */
-    boolean isSupersededBy(List<ClusterStatus> others, int memberCount) {
+    boolean isSupersededBy(List<MemberLogStatus> others, int memberCount) {
         long laterCount = others.stream().filter(this::isSucceededBy).count();
         return laterCount > memberCount / 2
                 || (!hasContent && others.stream().anyMatch(other -> other.conflictsWith(this)));
     }
 
     /** Whether a quorum with the member of {@code serving} is in another epoch, whose zxids may mean other changes than this log's. */
-    boolean mayDivergeFrom(ClusterStatus serving) {
+    boolean mayDivergeFrom(MemberLogStatus serving) {
         return serving.committed && hasSameCluster(serving) && serving.cluster.epoch() != cluster.epoch();
     }
 
     /** An earlier epoch needs a majority of {@code serving}, because a leader that was paused still reports that it serves. */
-    boolean isReplacedBy(List<ClusterStatus> serving, int memberCount) {
-        List<ClusterStatus> diverging =
+    boolean isReplacedBy(List<MemberLogStatus> serving, int memberCount) {
+        List<MemberLogStatus> diverging =
                 serving.stream().filter(this::mayDivergeFrom).toList();
         return diverging.size() > memberCount / 2 || diverging.stream().anyMatch(this::isSucceededBy);
     }
 
     /** A restore fills a new cluster with all but the partitions, and then gives it the backup's ID and a later epoch. */
-    private boolean isSucceededBy(ClusterStatus other) {
+    private boolean isSucceededBy(MemberLogStatus other) {
         return other.committed
                 && other.cluster.epoch() > cluster.epoch()
                 && (hasSameCluster(other) || (!hasPartition && other.conflictsWith(this)));
     }
 
-    private boolean hasSameCluster(ClusterStatus other) {
+    private boolean hasSameCluster(MemberLogStatus other) {
         return other.cluster.clusterId().equals(cluster.clusterId());
     }
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /** The latest epochs that led to a table's content, oldest first. Batch numbers continue across epochs, and start at 1. */
-public record History(List<Epoch> epochs) {
-    public static final History EMPTY = new History(List.of());
+public record EpochHistory(List<Epoch> epochs) {
+    public static final EpochHistory EMPTY = new EpochHistory(List.of());
 
     private static final int MAX_EPOCH_COUNT = 16;
 
@@ -30,7 +30,7 @@ public record History(List<Epoch> epochs) {
         }
     }
 
-    public History {
+    public EpochHistory {
         epochs = List.copyOf(epochs);
     }
 
@@ -38,15 +38,15 @@ public record History(List<Epoch> epochs) {
         return epochs.isEmpty() ? Epoch.NONE : epochs.getLast();
     }
 
-    public History appendEpoch(Epoch epoch) {
+    public EpochHistory appendEpoch(Epoch epoch) {
         List<Epoch> extended =
                 new ArrayList<>(epochs.subList(Math.max(0, epochs.size() - MAX_EPOCH_COUNT + 1), epochs.size()));
         extended.add(epoch);
-        return new History(extended);
+        return new EpochHistory(extended);
     }
 
     /** Returns the last batch that means the same in both histories: 0 if none does, and the maximum if they are equal. */
-    public int findLastCommonBatch(History other) {
+    public int findLastCommonBatch(EpochHistory other) {
         for (int index = epochs.size() - 1; index >= 0; index--) {
             int otherIndex = other.epochs.indexOf(epochs.get(index));
             if (otherIndex >= 0) {

@@ -8,12 +8,12 @@ import org.apache.zookeeper.server.DataTree;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class ClusterStatusTest {
-    private static final ClusterStatus OWN = createStatus("a", 10);
+class MemberLogStatusTest {
+    private static final MemberLogStatus OWN = createStatus("a", 10);
 
     @Test
     void laterEpochSupersedesALogOnlyOnceAQuorumHasCommittedIt() {
-        ClusterStatus later = createStatus("a", 11);
+        MemberLogStatus later = createStatus("a", 11);
         assertThat(OWN.isSupersededBy(List.of(later, later), 3)).isTrue();
         assertThat(OWN.isSupersededBy(List.of(later, later), 5)).isFalse();
         assertThat(OWN.isSupersededBy(List.of(later, later.withCommitted(false)), 3))
@@ -23,29 +23,29 @@ class ClusterStatusTest {
 
     @Test
     void otherClusterConflictsWithContentAndNeverSupersedesIt() {
-        ClusterStatus other = createStatus("b", 20);
+        MemberLogStatus other = createStatus("b", 20);
         assertThat(OWN.isSupersededBy(List.of(other, other), 3)).isFalse();
         assertThat(OWN.conflictsWith(other)).isTrue();
         assertThat(OWN.conflictsWith(createStatus("a", 20))).isFalse();
-        assertThat(OWN.conflictsWith(ClusterStatus.createEmpty(2))).isFalse();
+        assertThat(OWN.conflictsWith(MemberLogStatus.createEmpty(2))).isFalse();
     }
 
     @Test
     void emptyLogIsNotSuperseded() {
-        assertThat(ClusterStatus.readStatus(1, new DataTree()).isSupersededBy(List.of(OWN, OWN), 3))
+        assertThat(MemberLogStatus.readStatus(1, new DataTree()).isSupersededBy(List.of(OWN, OWN), 3))
                 .isFalse();
     }
 
     @Test
     void unusedClusterIsSupersededByAnyOtherWithContent() {
-        ClusterStatus unused = new ClusterStatus(1, new ClusterRecord("b", 20), false, false, true);
+        MemberLogStatus unused = new MemberLogStatus(1, new ClusterRecord("b", 20), false, false, true);
         assertThat(unused.isSupersededBy(List.of(OWN.withCommitted(false)), 3)).isTrue();
         assertThat(unused.isSupersededBy(List.of(createStatus("b", 20)), 3)).isFalse();
     }
 
     @Test
     void logThatEndsDuringARestoreIsSupersededByTheRestoredQuorum() {
-        ClusterStatus interrupted = new ClusterStatus(1, new ClusterRecord("b", 5), true, false, true);
+        MemberLogStatus interrupted = new MemberLogStatus(1, new ClusterRecord("b", 5), true, false, true);
         assertThat(interrupted.isSupersededBy(List.of(OWN, OWN), 3)).isTrue();
         assertThat(interrupted.isSupersededBy(List.of(OWN), 3)).isFalse();
     }
@@ -60,7 +60,7 @@ class ClusterStatusTest {
 
     @Test
     void earlierEpochReplacesALogOnlyIfAMajorityServesIt() {
-        ClusterStatus earlier = createStatus("a", 9);
+        MemberLogStatus earlier = createStatus("a", 9);
         assertThat(OWN.isReplacedBy(List.of(earlier), 3)).isFalse();
         assertThat(OWN.isReplacedBy(List.of(earlier, earlier), 3)).isTrue();
         assertThat(OWN.isReplacedBy(List.of(createStatus("a", 11)), 3)).isTrue();
@@ -72,7 +72,7 @@ class ClusterStatusTest {
         assertThat(createStatus("b", 5).isSupersededBy(List.of(OWN, OWN), 3)).isTrue();
     }
 
-    private static ClusterStatus createStatus(String clusterId, long epoch) {
-        return new ClusterStatus(1, new ClusterRecord(clusterId, epoch), true, true, true);
+    private static MemberLogStatus createStatus(String clusterId, long epoch) {
+        return new MemberLogStatus(1, new ClusterRecord(clusterId, epoch), true, true, true);
     }
 }

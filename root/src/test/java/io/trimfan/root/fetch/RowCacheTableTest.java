@@ -22,14 +22,14 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class RowTableTest {
+class RowCacheTableTest {
     private static final List<GroupLayout> LAYOUTS = List.of(TestRows.createLayout("a"), TestRows.createLayout("b"));
 
     @Property(tries = 20, seed = "1")
     void entryIsEitherEvictedOrTheLatest(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         RandomValues values = new RandomValues(seed, 0);
-        RowTable table = new RowTable(64 << 10);
+        RowCacheTable table = new RowCacheTable(64 << 10);
         Map<Long, CacheEntry> expectedEntries = new HashMap<>();
         int hitCount = 0;
         for (int step = 0; step < 20_000; step++) {
@@ -59,7 +59,7 @@ class RowTableTest {
 
     @Test
     void scanDoesNotDisplaceRowsInUse() {
-        RowTable table = new RowTable(1 << 20);
+        RowCacheTable table = new RowCacheTable(1 << 20);
         CacheEntry entry = createEntry(TestRows.createRow(1, 1024), 0);
         long[] hotIds = LongStream.range(0, 100).toArray();
         for (long id = 0; id < 100_000; id++) {
@@ -75,7 +75,7 @@ class RowTableTest {
     @Test
     void revisionsOutlastValuesAndTheNewestRowsHaveBoth() {
         // The main benchmark's proportions: 1 million rows of 1.1 KB in 392 MB.
-        RowTable table = new RowTable(392 << 13);
+        RowCacheTable table = new RowCacheTable(392 << 13);
         long[] ids = LongStream.range(0, 1_000_000 >> 7).toArray();
         Arrays.stream(ids).forEach(id -> table.putEntry(id, 0, createEntry(TestRows.createRow(id, 1100), 0), 0));
 
@@ -89,7 +89,7 @@ class RowTableTest {
 
     @Test
     void readerNeverMixesTwoRevisions() {
-        RowTable table = new RowTable(16 << 10);
+        RowCacheTable table = new RowCacheTable(16 << 10);
         long[] ids = LongStream.range(0, 128).toArray();
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
             for (long revision = 0; revision < 200_000; revision++) {
@@ -118,7 +118,7 @@ class RowTableTest {
                 .mapToObj(index -> TestRows.createLayout("g" + index))
                 .map(layout -> PackedGroup.of(layout, values.generateValues(layout.getFeatures())))
                 .toList();
-        RowTable table = new RowTable(1 << 20);
+        RowCacheTable table = new RowCacheTable(1 << 20);
         for (int id = 1; id < RowIndex.MAX_SHAPE_INDEX + 100; id++) {
             int mask = id;
             Row row = Row.of(

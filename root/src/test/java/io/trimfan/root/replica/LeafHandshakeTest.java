@@ -13,10 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HandshakeTest {
+class LeafHandshakeTest {
     private static final LeafIdentity LEAF = new LeafIdentity("cluster", "p0", "p0-0");
 
-    private final Handshake handshake = new Handshake(LEAF);
+    private final LeafHandshake handshake = new LeafHandshake(LEAF);
 
     @Test
     void helloNamesExpectedLeafAndOffersProtocolVersion1() {

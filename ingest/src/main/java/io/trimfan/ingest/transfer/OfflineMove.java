@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A copy after which the source takes no writes, since the target would lack them. */
-public final class StoreMove {
+public final class OfflineMove {
     private final String sourceUri;
     private final Credentials sourceCredentials;
 
@@ -18,7 +18,7 @@ public final class StoreMove {
     /** Null until this move has fenced the source. */
     private @Nullable Boolean wasFenced;
 
-    private StoreMove(String sourceUri, Credentials sourceCredentials) {
+    private OfflineMove(String sourceUri, Credentials sourceCredentials) {
         this.sourceUri = sourceUri;
         this.sourceCredentials = sourceCredentials;
     }
@@ -26,7 +26,7 @@ public final class StoreMove {
     /** Blocks. The source refuses writes from before its first scan. If the copy fails, it removes the fence unless another move has set it too. */
     public static EntityCounts moveStore(
             String sourceUri, Credentials sourceCredentials, String targetUri, Credentials targetCredentials) {
-        StoreMove move = new StoreMove(sourceUri, sourceCredentials);
+        OfflineMove move = new OfflineMove(sourceUri, sourceCredentials);
         EntityCounts counts;
         try {
             counts = StoreTransfer.fillStore(move::openSource, targetUri, targetCredentials);

@@ -34,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Polls the other nodes. Their responses feed the vote guard, the read indexes and the list of members. Thread-safe. */
-public final class PeerMonitor {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+public final class PeerPoller {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerPoller.class);
     private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);
     private static final Duration MAX_RECENT_AGE = Duration.ofSeconds(1);
     private static final Duration LEGACY_VOTER_TIMEOUT = Duration.ofSeconds(10);
@@ -64,7 +64,7 @@ public final class PeerMonitor {
     private volatile long legacyVoterNanos = System.nanoTime() - LEGACY_VOTER_TIMEOUT.toNanos();
     private volatile List<UUID> initialDiskIds = List.of();
 
-    public PeerMonitor(StoreNodeOptions options, PeerClient peers, ReplicaEvents events, ShardClock clock) {
+    public PeerPoller(StoreNodeOptions options, PeerClient peers, ReplicaEvents events, ShardClock clock) {
         this.options = options;
         this.peers = peers;
         this.events = events;

@@ -14,8 +14,8 @@ import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import io.trimfan.model.LinearModel;
-import io.trimfan.model.Link;
 import io.trimfan.model.Network;
+import io.trimfan.model.OutputLink;
 import io.trimfan.model.TreeEnsemble;
 import io.trimfan.model.network.vector.WarmUpProgram;
 import io.trimfan.model.tree.InputEncoding;
@@ -32,14 +32,14 @@ import java.util.stream.Stream;
  * Small models and batches that run every loop of every kernel zero, one and several times. C2 omits a path that it has
  * not seen, so a warm-up on a real model would leave the kernels to deoptimize on the next model or batch size.
  */
-final class WarmUpData {
+final class KernelWarmUpData {
     static final int MAX_ROW_COUNT = Species.MAX_BIT_SIZE + 1;
 
     private final boolean usesWords;
     private final Signature signature;
 
     /** With {@code usesWords}, the batches are word batches, and have only the features that those support. */
-    WarmUpData(boolean usesWords) {
+    KernelWarmUpData(boolean usesWords) {
         this.usesWords = usesWords;
         signature = Signature.of(createFeatures().stream()
                 .filter(feature -> !usesWords || WordLayout.supportsFeature(feature))
@@ -51,7 +51,7 @@ final class WarmUpData {
                 .map(feature -> ImmutableDoubleArray.copyOf(Collections.nCopies(feature.getElementCount(), 0.5)))
                 .map(weights -> new LinearModel.Term(weights, 1))
                 .toList();
-        return new LinearModel(signature, 0, terms, Link.IDENTITY);
+        return new LinearModel(signature, 0, terms, OutputLink.IDENTITY);
     }
 
     Network createNetwork() {
@@ -73,7 +73,7 @@ final class WarmUpData {
             trees.add(new TreeNode.NumericSplit(
                     inputIndex, Double.POSITIVE_INFINITY, true, createTree(0, 0), createTree(0, 0)));
         }
-        return new TreeEnsemble(signature, precision, inputs, 0, trees, Link.IDENTITY);
+        return new TreeEnsemble(signature, precision, inputs, 0, trees, OutputLink.IDENTITY);
     }
 
     /** Adds trees with one and two categorical splits of many ranges. */
@@ -86,7 +86,7 @@ final class WarmUpData {
                     numeric.inputs().size() - 1, ImmutableSet.of(1, 3, 5, 7), 0, false, tree, createTree(0, 0));
             trees.add(tree);
         }
-        return new TreeEnsemble(signature, Precision.FLOAT32, numeric.inputs(), 0, trees, Link.IDENTITY);
+        return new TreeEnsemble(signature, Precision.FLOAT32, numeric.inputs(), 0, trees, OutputLink.IDENTITY);
     }
 
     TiledBatch[] createBatches() {
