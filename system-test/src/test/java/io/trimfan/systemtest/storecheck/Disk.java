@@ -3,6 +3,7 @@ package io.trimfan.systemtest.storecheck;
 import static io.trimfan.systemtest.blackbox.Commands.runCommand;
 
 import io.trimfan.systemtest.blackbox.Commands;
+import io.trimfan.systemtest.blackbox.Network;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

@@ -1,7 +1,9 @@
 package io.trimfan.systemtest.storecheck;
 
+import io.trimfan.systemtest.blackbox.Network;
+import io.trimfan.systemtest.blackbox.Network.Host;
+import io.trimfan.systemtest.blackbox.NodeProcess;
 import io.trimfan.systemtest.blackbox.Threads;
-import io.trimfan.systemtest.storecheck.Network.Host;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.time.Duration;
 import java.util.List;

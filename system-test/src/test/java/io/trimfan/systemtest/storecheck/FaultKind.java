@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.storecheck;
 
+import io.trimfan.systemtest.blackbox.NodeProcess;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;

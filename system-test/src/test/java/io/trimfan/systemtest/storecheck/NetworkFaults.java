@@ -1,6 +1,6 @@
 package io.trimfan.systemtest.storecheck;
 
-import io.trimfan.systemtest.storecheck.Network.Host;
+import io.trimfan.systemtest.blackbox.Network.Host;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.util.List;
 

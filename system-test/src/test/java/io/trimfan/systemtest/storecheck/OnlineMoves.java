@@ -4,8 +4,10 @@ import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 
 import io.trimfan.systemtest.blackbox.Commands;
 import io.trimfan.systemtest.blackbox.HttpCalls;
+import io.trimfan.systemtest.blackbox.Network;
+import io.trimfan.systemtest.blackbox.NodeProcess;
+import io.trimfan.systemtest.blackbox.NodeProcess.Installation;
 import io.trimfan.systemtest.blackbox.Threads;
-import io.trimfan.systemtest.storecheck.NodeProcess.Installation;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.io.IOException;
 import java.io.UncheckedIOException;

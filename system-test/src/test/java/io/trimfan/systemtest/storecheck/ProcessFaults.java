@@ -1,5 +1,6 @@
 package io.trimfan.systemtest.storecheck;
 
+import io.trimfan.systemtest.blackbox.NodeProcess;
 import io.trimfan.systemtest.blackbox.Threads;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.trimfan.systemtest.storecheck;
 
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 
+import io.trimfan.systemtest.blackbox.NodeProcess;
 import io.trimfan.systemtest.storecheck.StoreHistory.Severity;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.trimfan.systemtest.storecheck;
 
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 
-import io.trimfan.systemtest.storecheck.NodeProcess.Installation;
+import io.trimfan.systemtest.blackbox.NodeProcess.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

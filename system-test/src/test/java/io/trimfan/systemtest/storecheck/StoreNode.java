@@ -5,8 +5,9 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.blackbox.HttpCalls;
 import io.trimfan.systemtest.blackbox.JsonText;
+import io.trimfan.systemtest.blackbox.Network.Host;
+import io.trimfan.systemtest.blackbox.NodeProcess;
 import io.trimfan.systemtest.blackbox.Threads;
-import io.trimfan.systemtest.storecheck.Network.Host;
 import java.time.Duration;
 
 /** One replica of one shard. */

@@ -5,8 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.trimfan.systemtest.storecheck.Network.Host;
-import io.trimfan.systemtest.storecheck.NodeProcess.Installation;
+import io.trimfan.systemtest.blackbox.Network.Host;
+import io.trimfan.systemtest.blackbox.NodeProcess;
+import io.trimfan.systemtest.blackbox.NodeProcess.Installation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,6 @@
-package io.trimfan.systemtest.storecheck;
+package io.trimfan.systemtest.blackbox;
 
-import io.trimfan.systemtest.blackbox.Call;
-import io.trimfan.systemtest.blackbox.Commands;
-import io.trimfan.systemtest.blackbox.HttpCalls;
-import io.trimfan.systemtest.blackbox.Threads;
-import io.trimfan.systemtest.storecheck.Network.Host;
+import io.trimfan.systemtest.blackbox.Network.Host;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** One node on its own host, across its restarts. */
-final class NodeProcess {
+public final class NodeProcess {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration GET_TIMEOUT = Duration.ofSeconds(2);
@@ -23,13 +19,13 @@ final class NodeProcess {
             "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Xms64m -Xmx768m -Djava.io.tmpdir=/run";
 
     /** The executable, and the directory with the logs and {@code secrets/admin.json}. */
-    record Installation(Path executable, Path directory) {
-        Path getCredentialsFile() {
+    public record Installation(Path executable, Path directory) {
+        public Path getCredentialsFile() {
             return directory.resolve("secrets/admin.json");
         }
 
         /** Runs {@code admin COMMAND OPTIONS} without a cluster, unless this is an earlier release that needs no such step. */
-        void runCreationStep(String command, String options) {
+        public void runCreationStep(String command, String options) {
             if (runAdminCommand("--help").contains(command)) {
                 var _ = runAdminCommand(command + " " + options);
             }
@@ -53,7 +49,7 @@ final class NodeProcess {
     private String zone = "";
 
     /** The words of {@code command} are separated by spaces, and the first is the role. */
-    NodeProcess(Installation installation, String name, Host host, int httpPort, String command) {
+    public NodeProcess(Installation installation, String name, Host host, int httpPort, String command) {
         this.installation = installation;
         executable = installation.executable;
         this.name = name;
@@ -62,51 +58,51 @@ final class NodeProcess {
         arguments = List.of(command.split(" "));
     }
 
-    Host getHost() {
+    public Host getHost() {
         return host;
     }
 
-    String getHttpAddress() {
+    public String getHttpAddress() {
         return host.address() + ":" + httpPort;
     }
 
     /** Whether the check has started the node and not stopped it. Throws if the node has exited by itself. */
-    boolean isStarted() {
+    public boolean isStarted() {
         if (hasExited()) {
             throw new IllegalStateException("%s exited by itself with code %d".formatted(name, process.exitValue()));
         }
         return process != null;
     }
 
-    boolean hasExited() {
+    public boolean hasExited() {
         return process != null && !process.isAlive();
     }
 
-    boolean isRunning() {
+    public boolean isRunning() {
         return isStarted() && !isPaused;
     }
 
-    String getZone() {
+    public String getZone() {
         return zone;
     }
 
     /** Takes effect at the next start. The zone is passed in the environment, which an earlier release ignores. */
-    void setZone(String zone) {
+    public void setZone(String zone) {
         this.zone = zone;
     }
 
     /** Takes effect at the next start. */
-    void setExecutable(Path executable) {
+    public void setExecutable(Path executable) {
         this.executable = executable;
     }
 
     /** Starts the node with additional {@code options}, unless it is started. */
-    void start(String... options) {
+    public void start(String... options) {
         start(Map.of(), options);
     }
 
     /** Starts the node with libfaketime, which shifts its wall clock by {@code offset} until it exits. */
-    void startWithClockOffset(Duration offset) {
+    public void startWithClockOffset(Duration offset) {
         start(Map.of(
                 "LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1",
                 "FAKETIME", "%+d".formatted(offset.toSeconds()),
@@ -115,7 +111,7 @@ final class NodeProcess {
     }
 
     /** Whether libfaketime is loaded. A missing library is only a warning of the dynamic linker. */
-    boolean hasClockOffset() {
+    public boolean hasClockOffset() {
         return Commands.tryProcess(new ProcessBuilder(
                                 "grep", "-q", "libfaketime", "/proc/%d/maps".formatted(process.pid())))
                         .exitCode()
@@ -142,33 +138,33 @@ final class NodeProcess {
                         installation.directory.resolve(name + ".log").toFile())));
     }
 
-    void kill() {
+    public void kill() {
         if (process != null) {
             process.destroyForcibly();
             waitForExit();
         }
     }
 
-    void terminate() {
+    public void terminate() {
         process.destroy();
         waitForExit();
     }
 
     /** Sends SIGSTOP or SIGCONT, if the node is started. */
-    void setPaused(boolean isPaused) {
+    public void setPaused(boolean isPaused) {
         if (isStarted() && isPaused != this.isPaused) {
             Commands.sendSignal(isPaused ? "STOP" : "CONT", List.of(process.pid()));
             this.isPaused = isPaused;
         }
     }
 
-    Call sendGet(String path) {
+    public Call sendGet(String path) {
         return HttpCalls.sendRequest(
                 name, HttpCalls.createGet(getHttpAddress(), path).timeout(GET_TIMEOUT));
     }
 
     /** Waits until {@code path} answers with status 200. */
-    void waitForEndpoint(String path) {
+    public void waitForEndpoint(String path) {
         if (!Threads.waitUntil(() -> isStarted() && sendGet(path).isSuccessful(), START_TIMEOUT)) {
             throw new IllegalStateException(
                     "%s still fails after %d s: %s".formatted(path, START_TIMEOUT.toSeconds(), sendGet(path)));

@@ -1,4 +1,4 @@
-package io.trimfan.systemtest.storecheck;
+package io.trimfan.systemtest.blackbox;
 
 import static io.trimfan.systemtest.blackbox.Commands.runCommand;
 
@@ -9,19 +9,19 @@ import java.util.List;
  * Hosts that are network namespaces, with the check's own namespace as their router. The router drops packets silently,
  * as a real partition does, and always reaches every host itself.
  */
-final class Network {
-    static final String ROUTER_ADDRESS = "10.0.0.1";
+public final class Network {
+    public static final String ROUTER_ADDRESS = "10.0.0.1";
 
     /** A network namespace. Its name is also that of the router's link to it. */
-    record Host(String name, String address) {}
+    public record Host(String name, String address) {}
 
     private final List<String> rules = new ArrayList<>();
     private int hostCount;
 
-    /** Requires the private network and mount namespaces that bin/check-store creates. */
-    Network() {
+    /** Requires the private network and mount namespaces that the check's script in bin/ creates. */
+    public Network() {
         if (ProcessHandle.current().pid() != 1) {
-            throw new IllegalStateException("the check is not in its own namespaces; start it with bin/check-store");
+            throw new IllegalStateException("the check is not in its own namespaces; start it with its script in bin/");
         }
         runCommand("mount -t tmpfs tmpfs /run");
         runCommand("ip link set lo up");
@@ -29,7 +29,7 @@ final class Network {
         runCommand("sysctl -w net.ipv4.ip_forward=1");
     }
 
-    Host addHost() {
+    public Host addHost() {
         hostCount++;
         Host host = new Host("host" + hostCount, "10.0.1." + hostCount);
         runCommand("ip netns add " + host.name);
@@ -41,31 +41,31 @@ final class Network {
     }
 
     /** Replaces the address of {@code host}, whose processes keep running. */
-    void assignAddress(Host host, String address) {
+    public void assignAddress(Host host, String address) {
         runCommand("ip -n %s address flush dev eth0".formatted(host.name));
         runCommand("ip -n %s address add %s dev eth0".formatted(host.name, address));
         runCommand("ip -n %s route replace default via %s dev eth0 onlink".formatted(host.name, ROUTER_ADDRESS));
         runCommand("ip route replace %s dev %s src %s".formatted(address, host.name, ROUTER_ADDRESS));
     }
 
-    void disconnectHost(Host host, List<Host> peers) {
+    public void disconnectHost(Host host, List<Host> peers) {
         for (Host peer : peers) {
             dropPackets(host, peer);
             dropPackets(peer, host);
         }
     }
 
-    void dropPackets(Host source, Host destination) {
+    public void dropPackets(Host source, Host destination) {
         addRule("from %s to %s".formatted(source.address, destination.address));
     }
 
     /** Stops the connections of {@code source} to {@code port}. Those that {@code destination} opens still work. */
-    void dropConnections(Host source, Host destination, int port) {
+    public void dropConnections(Host source, Host destination, int port) {
         addRule("from %s to %s ipproto 6 dport %d".formatted(source.address, destination.address, port));
     }
 
     /** Runs {@code action} while {@code host} receives at most {@code kilobitsPerSecond}. */
-    void runWithLimitedLink(Host host, int kilobitsPerSecond, Runnable action) {
+    public void runWithLimitedLink(Host host, int kilobitsPerSecond, Runnable action) {
         runCommand("tc qdisc add dev %s root tbf rate %dkbit burst 64k latency 100ms"
                 .formatted(host.name, kilobitsPerSecond));
         try {
@@ -75,7 +75,7 @@ final class Network {
         }
     }
 
-    void healPartitions() {
+    public void healPartitions() {
         rules.forEach(rule -> runCommand("ip rule delete " + rule));
         rules.clear();
     }
