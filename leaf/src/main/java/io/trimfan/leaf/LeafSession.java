@@ -128,7 +128,7 @@ public final class LeafSession implements MovableLinkListener {
 
     @Override
     public void onPartialFrame() {
-        if (announcedState == null || protocolVersion < Message.PROGRESS_PROTOCOL_VERSION) {
+        if (announcedState == null) {
             return;
         }
         long nowNanos = getNanoTime();
@@ -148,7 +148,7 @@ public final class LeafSession implements MovableLinkListener {
 
     @Override
     public void onThreadEntry() {
-        if (announcedState != null && protocolVersion >= Message.PROGRESS_PROTOCOL_VERSION) {
+        if (announcedState != null) {
             getProgressReporter().addLink(getLink());
         }
         long timeoutNanos = announcedState == null ? HANDSHAKE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
@@ -187,9 +187,7 @@ public final class LeafSession implements MovableLinkListener {
             refuseConnection("the address belongs to " + models.getIdentity());
         } else {
             getLink().send(new Welcome(protocolVersion, models.getIdentity()));
-            if (protocolVersion >= Message.PROGRESS_PROTOCOL_VERSION) {
-                getProgressReporter().addLink(getLink());
-            }
+            getProgressReporter().addLink(getLink());
             unsubscribe = models.addListener(() -> getLink().getScheduler().execute(this::announceState));
             announceState();
         }
@@ -220,7 +218,7 @@ public final class LeafSession implements MovableLinkListener {
         ServingState state = models.getState();
         announcedState = state;
         if (previous == null || state.desiredState().hasUpdateFor(previous.desiredState())) {
-            getLink().send(state.desiredState().toMessage(protocolVersion));
+            getLink().send(state.desiredState());
         }
         Message.TableStatus status = state.tables().toStatus();
         if (protocolVersion >= Message.RESIDENT_PROTOCOL_VERSION
@@ -241,8 +239,7 @@ public final class LeafSession implements MovableLinkListener {
             getLink().send(model == null || !isReadableByRoot(model) ? new Withdrawal() : model.getAnnouncement());
         }
         LoadedModel standby = state.standbyModel();
-        if (protocolVersion >= Message.STANDBY_PROTOCOL_VERSION
-                && !Objects.equals(standby, previous == null ? null : previous.standbyModel())) {
+        if (!Objects.equals(standby, previous == null ? null : previous.standbyModel())) {
             getLink()
                     .send(new Message.Standby(
                             standby == null || !isReadableByRoot(standby) ? null : standby.getStandbyAnnouncement()));
@@ -368,8 +365,8 @@ public final class LeafSession implements MovableLinkListener {
                 model.getSignature().getId(),
                 scores,
                 model.getOutputNames(),
-                protocolVersion < Message.USER_CANARY_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastScoringNanos),
-                protocolVersion < Message.QUEUE_TIME_PROTOCOL_VERSION ? 0 : Ints.saturatedCast(lastQueueNanos),
+                Ints.saturatedCast(lastScoringNanos),
+                Ints.saturatedCast(lastQueueNanos),
                 Ints.saturatedCast(requiredBytes));
     }
 

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * other replica first. Thread-safe.
  */
 final class RootWait {
-    /** A root never acknowledges if it is paused, uses other replicas, or speaks protocol version 2 or earlier. */
+    /** A root never acknowledges if it is paused or uses other replicas. */
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);

@@ -130,9 +130,10 @@ class LeafSessionTest {
 
     static List<Hello> listInvalidHellos() {
         return List.of(
-                new Hello(1, 2, IDENTITY, "wrong"),
+                new Hello(1, 99, IDENTITY, "wrong"),
+                new Hello(1, Message.MIN_PROTOCOL_VERSION - 1, IDENTITY, TOKEN),
                 new Hello(98, 99, IDENTITY, TOKEN),
-                new Hello(1, 2, new LeafIdentity("cluster", "p1", "p1-0"), TOKEN));
+                new Hello(1, 99, new LeafIdentity("cluster", "p1", "p1-0"), TOKEN));
     }
 
     @Test
@@ -140,7 +141,7 @@ class LeafSessionTest {
         List<String> rootIds = List.of("r0", "r1");
         Message.Acknowledgement acknowledgement = new Message.Acknowledgement("r0", 2);
         roots.addConnection(new FakeLink(scheduler), acknowledgement);
-        completeHandshake(3);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         assertThat(roots.findMissingRoots(rootIds)).containsOnly("r0", "r1");
 
         session.onMessage(acknowledgement, 0);
@@ -152,7 +153,7 @@ class LeafSessionTest {
 
     @Test
     void pauseRunsBetweenTwoNotices() {
-        completeHandshake(3);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         session.onMessage(new Message.Acknowledgement("r0", 1), 0);
         List<Message.PauseNotice> latestNotices = new ArrayList<>();
         Runnable recordNotice = () -> {
@@ -181,7 +182,7 @@ class LeafSessionTest {
 
     @Test
     void standbyVersionScoresOnlyFramesThatNameIt() {
-        completeHandshake(2);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         Announcement replaced = link.getLatest(Announcement.class);
         startCanary("v2");
         Announcement standby = link.getLatest(Standby.class).version();
@@ -196,7 +197,7 @@ class LeafSessionTest {
 
     @Test
     void replacedSignatureIsRejectedAfterDrainPeriodUnlessFrameNamesStandbyVersion() {
-        completeHandshake(2);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         int replacedId = link.getLatest(Announcement.class).versionId();
         startCanary("v3");
         scheduler.advanceToMillis(ModelManager.DRAIN_PERIOD.toMillis() - 1);
@@ -210,7 +211,7 @@ class LeafSessionTest {
 
     @Test
     void untrimmedPayloadIsScoredOnlyAfterItsDefinition() {
-        completeHandshake(2);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         Signature union = TestModels.CATALOG.getUnionSignature();
         assertThat(sendRequest(union, ANY_VERSION, 5, 6)).isEqualTo(new SignatureMismatch(REQUEST_ID, LIKES));
 
@@ -221,7 +222,7 @@ class LeafSessionTest {
 
     @Test
     void drainingVersionThatReadsEveryFeatureDoesNotScoreAnotherVersionsUntrimmedFrame() {
-        completeHandshake(2);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         startCanary("all");
         applyDeployment(STABLE.startCanary(new Canary("all", 100, List.of(IDENTITY.leafId())), CHANGE)
                 .rollBack(null, CHANGE));
@@ -232,21 +233,21 @@ class LeafSessionTest {
     }
 
     @Test
-    void rootOfProtocolVersion1GetsNoStandbyAndNoRowReuse() {
-        completeHandshake(1);
+    void rootOfProtocolVersion7GetsNoRowReuse() {
+        completeHandshake(7);
         startCanary("v2");
         session.onMessage(new Message.ObsoleteRequest(REQUEST_ID), 0);
 
         assertThat(link.getMessages())
-                .startsWith(new Message.Welcome(1, IDENTITY))
+                .startsWith(new Message.Welcome(7, IDENTITY))
                 .endsWith(new Message.ObsoleteAnswer(REQUEST_ID))
-                .noneMatch(Standby.class::isInstance);
+                .noneMatch(Message.TableStatus.class::isInstance);
         assertScore(sendRequest(LIKES, ANY_VERSION, 5), "v2", 10);
     }
 
     @Test
     void withdrawnLeafRejectsEveryVersionAfterDrainPeriod() {
-        completeHandshake(2);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         startCanary("v2");
         int standbyId = link.getLatest(Standby.class).version().versionId();
         models.stopServing();
@@ -258,7 +259,7 @@ class LeafSessionTest {
 
     @Test
     void requestThatWaitedPastItsTimeoutIsNotScored() {
-        completeHandshake(2);
+        completeHandshake(Message.MAX_PROTOCOL_VERSION);
         session.onMessage(new Message.Ping(0), 0);
         scheduler.advanceToMillis(200);
 
@@ -284,7 +285,7 @@ class LeafSessionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Message.PROGRESS_PROTOCOL_VERSION - 1, Message.PROGRESS_PROTOCOL_VERSION})
+    @ValueSource(ints = {Message.MIN_PROTOCOL_VERSION, Message.MAX_PROTOCOL_VERSION})
     void longFrameReportsProgressOnOtherConnectionsOfItsThread(int protocolVersion) {
         useSlowProgressClock();
         FakeLink otherLink = new FakeLink(scheduler);
@@ -297,8 +298,7 @@ class LeafSessionTest {
         assertScore(sendRequest(LIKES, ANY_VERSION, 5), "v1", 5);
 
         assertThat(link.getMessages()).contains(new Message.Progress());
-        assertThat(otherLink.getMessages().contains(new Message.Progress()))
-                .isEqualTo(protocolVersion == Message.PROGRESS_PROTOCOL_VERSION);
+        assertThat(otherLink.getMessages()).contains(new Message.Progress());
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
-import io.trimfan.core.deployment.DeploymentVersion1;
 import io.trimfan.core.deployment.Topology;
 import java.util.List;
 import java.util.Map;
@@ -18,31 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that a root and a leaf say to each other. A leaf answers requests in the order received. */
 public sealed interface Message {
-    /** The oldest protocol version that this release speaks. */
-    int MIN_PROTOCOL_VERSION = 1;
+    /** The protocol version of the previous release, whose nodes run beside this one's during an upgrade. */
+    int MIN_PROTOCOL_VERSION = 7;
 
     int MAX_PROTOCOL_VERSION = 8;
-
-    /** The first protocol version with version IDs and {@link Standby}. */
-    int STANDBY_PROTOCOL_VERSION = 2;
-
-    /** The first protocol version with deployments of record version 2, and with the scoring time in a reply. */
-    int USER_CANARY_PROTOCOL_VERSION = 3;
-
-    /** The first protocol version with {@link Acknowledgement} and {@link PauseNotice}. */
-    int ACKNOWLEDGEMENT_PROTOCOL_VERSION = 3;
-
-    /** The first protocol version in which a reply has the time in the leaf's queue. */
-    int QUEUE_TIME_PROTOCOL_VERSION = 4;
-
-    /** The first protocol version with {@link CatalogRequest}. */
-    int CATALOG_PROTOCOL_VERSION = 5;
-
-    /** The first protocol version with {@link Progress}. */
-    int PROGRESS_PROTOCOL_VERSION = 6;
-
-    /** The first protocol version with {@link DesiredState#digests}. */
-    int DIGEST_PROTOCOL_VERSION = 7;
 
     /** The first protocol version with {@link TableStatus}, which a resident payload requires. */
     int RESIDENT_PROTOCOL_VERSION = 8;
@@ -50,7 +28,7 @@ public sealed interface Message {
     /** The first protocol version in which a reply can have several outputs. */
     int OUTPUTS_PROTOCOL_VERSION = 8;
 
-    /** The version ID of a peer that speaks protocol version 1, and of a request that any version may score. */
+    /** The version ID of a request that any version may score. */
     int ANY_VERSION = 0;
 
     /** A message to which the leaf sends exactly one {@link Answer}. */
@@ -78,7 +56,7 @@ public sealed interface Message {
     /**
      * What should run on a leaf. Either side sends it, so that a change reaches a node that has lost the registry.
      *
-     * @param digests identify the content of the deployment's versions, by version. Empty if an older peer relayed the deployment.
+     * @param digests identify the content of the deployment's versions, by version. Empty if the sender knows none.
      */
     record DesiredState(
             Topology topology,
@@ -113,20 +91,7 @@ public sealed interface Message {
                             || deployment.supersedes(other.deployment)
                             || (other.digests.isEmpty() && !digests.isEmpty() && deployment.equals(other.deployment)));
         }
-
-        /** Returns the message that a peer of {@code protocolVersion} can read. */
-        public Message toMessage(int protocolVersion) {
-            if (protocolVersion >= DIGEST_PROTOCOL_VERSION) {
-                return this;
-            }
-            return protocolVersion >= USER_CANARY_PROTOCOL_VERSION
-                    ? new DesiredState(topology, deployment)
-                    : new DesiredStateVersion1(topology, deployment == null ? null : DeploymentVersion1.of(deployment));
-        }
     }
-
-    /** A {@link DesiredState} for a peer of protocol version 1 or 2. It is decoded as a {@code DesiredState}. */
-    record DesiredStateVersion1(Topology topology, @Nullable DeploymentVersion1 deployment) implements Message {}
 
     /**
      * What the leaf runs from now on.
@@ -208,7 +173,7 @@ public sealed interface Message {
             Payload payload)
             implements Request {}
 
-    /** A request that refers to the row cache of a leaf before protocol version 8. */
+    /** A request that refers to the row cache of a leaf of protocol version 7. */
     record ObsoleteRequest(long requestId) implements Request {}
 
     /** Answers an {@link ObsoleteRequest}: the leaf has cached nothing. That root then sends a plain frame. */
@@ -219,8 +184,8 @@ public sealed interface Message {
      *
      * @param scores each output's score of every row, one output after another
      * @param outputNames empty for a model with one output
-     * @param scoringNanos the time that the model took, or 0 before protocol version 3
-     * @param queueNanos the time that the frame waited for the leaf's thread, or 0 before protocol version 4
+     * @param scoringNanos the time that the model took
+     * @param queueNanos the time that the frame waited for the leaf's thread
      * @param requiredBytes the size of the values that a resident payload stood for, and otherwise 0
      */
     @SuppressWarnings("ArrayRecordComponent") // Boxed scores would cost an allocation per candidate.

@@ -31,8 +31,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Converts messages to and from frames. The request path is binary; the rare control messages are JSON. Protocol version 2 only
- * appends to a message's fixed fields, which a peer of version 1 does not read.
+ * Converts messages to and from frames. The request path is binary; the rare control messages are JSON.
  */
 public final class MessageCodec {
     private static final int HELLO = 1;
@@ -63,7 +62,7 @@ public final class MessageCodec {
     private static final int PLAIN_PAYLOAD = 0;
     private static final int RESIDENT_PAYLOAD = 3;
 
-    // The parts of an empty cache report, which a root before protocol version 8 requires of an ObsoleteAnswer.
+    // The parts of an empty cache report, which a root of protocol version 7 requires of an ObsoleteAnswer.
     private static final int REPORT_FIELDS_LENGTH = Long.BYTES + Integer.BYTES + 1;
     private static final int REPORT_BODY_LENGTH = Short.BYTES;
 
@@ -102,7 +101,7 @@ public final class MessageCodec {
             case Hello _ -> writeJson(HELLO, message, body);
             case Welcome _ -> writeJson(WELCOME, message, body);
             case Refusal _ -> writeJson(REFUSAL, message, body);
-            case DesiredState _, Message.DesiredStateVersion1 _ -> writeJson(DESIRED_STATE, message, body);
+            case DesiredState _ -> writeJson(DESIRED_STATE, message, body);
             case Announcement announcement -> {
                 writeAnnouncement(announcement, fields, body);
                 yield ANNOUNCEMENT;
@@ -228,7 +227,7 @@ public final class MessageCodec {
         return new ScoreRequest(
                 requestId,
                 signatureId,
-                readVersionId(fields),
+                fields.readIntLE(),
                 payloadKind == RESIDENT_PAYLOAD,
                 sentNanos,
                 timeoutMicros,
@@ -298,7 +297,7 @@ public final class MessageCodec {
 
     private static Announcement readAnnouncement(ByteBuf fields, ByteBuf body) {
         return new Announcement(
-                readVersionId(fields), readString(body), readString(body), SignatureCodec.readSignature(body));
+                fields.readIntLE(), readString(body), readString(body), SignatureCodec.readSignature(body));
     }
 
     private static void writeCatalogReply(Message.CatalogReply reply, ByteBuf body) {
@@ -318,10 +317,6 @@ public final class MessageCodec {
         List<String> retiredNames = readStrings(body);
         return new Message.CatalogReply(
                 version, Catalog.parse(ByteBufUtil.getBytes(body)).withRetiredNames(retiredNames));
-    }
-
-    private static int readVersionId(ByteBuf fields) {
-        return fields.isReadable() ? fields.readIntLE() : Message.ANY_VERSION;
     }
 
     private static int writeJson(int type, Message message, ByteBuf body) {

@@ -2,7 +2,7 @@ package io.trimfan.root.api;
 
 import io.trimfan.transport.Message;
 
-/** What a root can serve. One without this document speaks at most protocol version 7, which has one score per candidate. */
+/** What a root can serve. One without this document speaks protocol version 7, which has one score per candidate. */
 public record RootCapabilities(int maxProtocolVersion) {
     public static final String PATH = "/v1/capabilities";
 

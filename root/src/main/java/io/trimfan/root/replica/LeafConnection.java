@@ -153,10 +153,7 @@ public final class LeafConnection implements LinkListener {
 
     /** Returns false if the leaf cannot be asked now. {@code listener} is not called if the connection closes first. */
     boolean tryRequestCatalog(String knownVersion, Consumer<Message.CatalogReply> listener) {
-        if (!established
-                || closed
-                || catalogListener != null
-                || handshake.getProtocolVersion() < Message.CATALOG_PROTOCOL_VERSION) {
+        if (!established || closed || catalogListener != null) {
             return false;
         }
         catalogListener = listener;
@@ -280,7 +277,7 @@ public final class LeafConnection implements LinkListener {
             DesiredState state = context.view().getDesiredState(identity.partition());
             if (state.hasUpdateFor(leafState)) {
                 leafState = state;
-                requireNonNull(link).send(state.toMessage(handshake.getProtocolVersion()));
+                requireNonNull(link).send(state);
             }
         }
     }
@@ -319,8 +316,7 @@ public final class LeafConnection implements LinkListener {
                 monitor.recordProbeAnswer(ping.sentNanos(), nowNanos);
             }
             case Announcement newAnnouncement -> {
-                if (announcement == null
-                        && handshake.getProtocolVersion() >= Message.ACKNOWLEDGEMENT_PROTOCOL_VERSION) {
+                if (announcement == null) {
                     requireNonNull(link).send(new Message.Acknowledgement(context.rootId(), context.workerCount()));
                 }
                 replaceAnnouncement(newAnnouncement);

@@ -10,7 +10,7 @@ import io.trimfan.transport.ProtocolException;
 /** The first exchange of a connection, which proves that the expected leaf answers, and selects the protocol version. */
 final class LeafHandshake {
     private final LeafIdentity identity;
-    private int protocolVersion;
+    private boolean complete;
 
     LeafHandshake(LeafIdentity identity) {
         this.identity = identity;
@@ -31,14 +31,10 @@ final class LeafHandshake {
                 || version > Message.MAX_PROTOCOL_VERSION) {
             throw new ProtocolException("expected a Welcome from %s, got %.200s", identity, message);
         }
-        protocolVersion = version;
+        complete = true;
     }
 
     boolean isComplete() {
-        return protocolVersion != 0;
-    }
-
-    int getProtocolVersion() {
-        return protocolVersion;
+        return complete;
     }
 }

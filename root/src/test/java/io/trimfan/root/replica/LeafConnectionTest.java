@@ -35,7 +35,7 @@ class LeafConnectionTest {
     @Test
     void leafHoldsRowsFromItsTableStatusUntilARejectionAndAgainAfterTheRetryDelay() {
         Signature candidateSignature = Signature.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
-        sendRequest(Message.RESIDENT_PROTOCOL_VERSION);
+        sendRequest();
         assertThat(connection.hasResidentRows(candidateSignature, 0)).isFalse();
         connection.onMessage(new Message.TableStatus(Set.of(candidateSignature.getId()), List.of(), false), 0);
         assertThat(connection.hasResidentRows(candidateSignature, 0)).isTrue();
@@ -52,7 +52,7 @@ class LeafConnectionTest {
     @ParameterizedTest
     @MethodSource("listInvalidAnswers")
     void invalidAnswerLeavesRequestToFailOver(Message answer) {
-        sendRequest(2);
+        sendRequest();
 
         assertThatThrownBy(() -> connection.onMessage(answer, 0)).isInstanceOf(ProtocolException.class);
         connection.onClose(null);
@@ -68,20 +68,19 @@ class LeafConnectionTest {
                 new Message.ObsoleteAnswer(REQUEST_ID));
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 0", "3, 1"})
-    void firstAnnouncementIsAcknowledgedFromProtocolVersion3(int protocolVersion, int expectedCount) {
-        sendRequest(protocolVersion);
+    @Test
+    void onlyFirstAnnouncementIsAcknowledged() {
+        sendRequest();
         connection.onMessage(new Message.Announcement(2, "click", "v2", SIGNATURE), 0);
 
         assertThat(worker.links.get(ADDRESS).getMessages())
                 .filteredOn(new Message.Acknowledgement("r0", 1)::equals)
-                .hasSize(expectedCount);
+                .hasSize(1);
     }
 
     @Test
     void silentLeafIsClosedAfterTimeout() {
-        sendRequest(2);
+        sendRequest();
         connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS);
         assertThat(listener.outcomes).isEmpty();
 
@@ -94,7 +93,7 @@ class LeafConnectionTest {
     @ParameterizedTest
     @CsvSource({"0, 3000", "50, 100"})
     void idleConnectionGetsHeartbeat(long latencyMillis, long intervalMillis) {
-        sendRequest(2);
+        sendRequest();
         worker.scheduler.advanceToMillis(latencyMillis);
         connection.onMessage(createReply(REQUEST_ID, SIGNATURE.getId(), 1), 0);
         long dueNanos = worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(intervalMillis) + 1;
@@ -107,7 +106,7 @@ class LeafConnectionTest {
 
     @Test
     void framesOfAStalledLeafLeaveTheLinkBacklogBeforeItCausesRefusals() {
-        sendRequest(2);
+        sendRequest();
         LinkBacklog backlog = worker.context.admission().getLinkBacklog();
         assertThat(backlog.getBacklogBytes()).isPositive();
 
@@ -116,9 +115,9 @@ class LeafConnectionTest {
         assertThat(backlog.getBacklogBytes()).isZero();
     }
 
-    private void sendRequest(int protocolVersion) {
+    private void sendRequest() {
         worker.connections.put(ADDRESS, connection);
-        worker.acceptConnection(ADDRESS, protocolVersion);
+        worker.acceptConnection(ADDRESS, Message.MAX_PROTOCOL_VERSION);
         var _ = connection.sendRequest(WorkerFixture.createRequest(REQUEST_ID), SIGNATURE, listener);
     }
 

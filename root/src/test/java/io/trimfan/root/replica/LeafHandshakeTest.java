@@ -19,18 +19,17 @@ class LeafHandshakeTest {
     private final LeafHandshake handshake = new LeafHandshake(LEAF);
 
     @Test
-    void helloNamesExpectedLeafAndOffersProtocolVersion1() {
+    void helloNamesExpectedLeafAndOffersThePreviousProtocolVersion() {
         assertThat(handshake.createHello("token"))
-                .isEqualTo(new Message.Hello(1, Message.MAX_PROTOCOL_VERSION, LEAF, "token"));
+                .isEqualTo(new Message.Hello(7, Message.MAX_PROTOCOL_VERSION, LEAF, "token"));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {Message.MIN_PROTOCOL_VERSION, Message.MAX_PROTOCOL_VERSION})
-    void welcomeSelectsProtocolVersion(int version) {
+    void welcomeOfASupportedProtocolVersionCompletesIt(int version) {
         handshake.acceptAnswer(new Welcome(version, LEAF));
 
         assertThat(handshake.isComplete()).isTrue();
-        assertThat(handshake.getProtocolVersion()).isEqualTo(version);
     }
 
     @Test
@@ -51,8 +50,8 @@ class LeafHandshakeTest {
         return List.of(
                 new Welcome(Message.MIN_PROTOCOL_VERSION - 1, LEAF),
                 new Welcome(Message.MAX_PROTOCOL_VERSION + 1, LEAF),
-                new Welcome(1, new LeafIdentity("other", "p0", "p0-0")),
-                new Welcome(1, new LeafIdentity("cluster", "p0", "p0-1")),
+                new Welcome(Message.MAX_PROTOCOL_VERSION, new LeafIdentity("other", "p0", "p0-0")),
+                new Welcome(Message.MAX_PROTOCOL_VERSION, new LeafIdentity("cluster", "p0", "p0-1")),
                 new Message.Ping(0));
     }
 }

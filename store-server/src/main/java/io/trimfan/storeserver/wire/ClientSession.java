@@ -50,8 +50,6 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     /** A slower row was on disk. On the event loop, such reads would not overlap. */
     private static final long MAX_INLINE_NANOS_PER_ROW = TimeUnit.MICROSECONDS.toNanos(100);
 
-    private static final int MIN_PROTOCOL_VERSION_WITH_DEADLINES = 3;
-    private static final int MIN_PROTOCOL_VERSION_WITH_PROBES = 4;
     private static final int CHANGE_PAGE_SIZE = 4096;
     private static final int ENTITY_PAGE_BYTES = 1 << 20;
     private static final WriteBufferWaterMark SEND_QUEUE_LIMITS = new WriteBufferWaterMark(8 << 20, 16 << 20);
@@ -63,7 +61,7 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     private final RequestMeters meters;
     private final ClientProbes probes;
     private final long generation;
-    private int protocolVersion = StoreMessage.MIN_PROTOCOL_VERSION;
+    private int protocolVersion = StoreMessage.PREVIOUS_PROTOCOL_VERSION;
     private volatile boolean wasLastReadQuick = true;
     private boolean authenticated;
     private boolean writeAuthorized;
@@ -190,12 +188,13 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
     }
 
     private Reply authenticateClient(Request.Hello hello) {
-        if (hello.version() < StoreMessage.MIN_PROTOCOL_VERSION || hello.version() > StoreMessage.PROTOCOL_VERSION) {
+        if (hello.version() < StoreMessage.PREVIOUS_PROTOCOL_VERSION
+                || hello.version() > StoreMessage.PROTOCOL_VERSION) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
-                    "the client speaks protocol version %d, expected %d to %d; upgrade the store's nodes first",
+                    "the client speaks protocol version %d, expected %d or %d; upgrade one release at a time, the store's nodes first",
                     hello.version(),
-                    StoreMessage.MIN_PROTOCOL_VERSION,
+                    StoreMessage.PREVIOUS_PROTOCOL_VERSION,
                     StoreMessage.PROTOCOL_VERSION);
         }
         if (!credentials.isAuthorized(Role.NODE, hello.nodeToken())) {
@@ -263,12 +262,10 @@ final class ClientSession extends SimpleChannelInboundHandler<Envelope> {
                     "a write requires the same write token in the client's and the node's credentials");
         }
         // The client had no shard time when it sent the batch, and may have reported its failure since.
-        if (protocolVersion >= MIN_PROTOCOL_VERSION_WITH_DEADLINES
-                && !ChangeBatch.hasDeadline(batch)
-                && replica.supportsDeadlines()) {
+        if (!ChangeBatch.hasDeadline(batch) && replica.supportsDeadlines()) {
             throw new TrimfanException(Code.UNAVAILABLE, "a batch has no deadline, which the shard requires");
         }
-        return replica.submitBatch(batch, protocolVersion >= MIN_PROTOCOL_VERSION_WITH_PROBES ? probes : null)
+        return replica.submitBatch(batch, protocolVersion > StoreMessage.PREVIOUS_PROTOCOL_VERSION ? probes : null)
                 .thenApply(commit -> new Reply.Committed(commit.index(), commit.results()));
     }
 

@@ -61,7 +61,7 @@ public record NodeStatus(
         return readable || detail.equals(MoveMark.MOVED_MESSAGE) || detail.equals(MoveMark.FILLING_MESSAGE);
     }
 
-    /** Omits the keys that a client of protocol version 4 or earlier would reject. */
+    /** Omits the keys that a client of protocol version 3 would reject. */
     public NodeStatus toLegacyStatus() {
         return new NodeStatus(
                 storeId,

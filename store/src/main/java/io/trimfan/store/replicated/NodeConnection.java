@@ -70,7 +70,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<Envelope> {
         if (closeCause != null) {
             return CompletableFuture.failedFuture(closeCause);
         }
-        if (request instanceof Request.ListIds && protocolVersion < Request.ListIds.MIN_PROTOCOL_VERSION) {
+        if (request instanceof Request.ListIds && protocolVersion == StoreMessage.PREVIOUS_PROTOCOL_VERSION) {
             return CompletableFuture.failedFuture(createFailure(
                     Code.FAILED_PRECONDITION, "its release cannot serve a publisher; upgrade the store's nodes first"));
         }

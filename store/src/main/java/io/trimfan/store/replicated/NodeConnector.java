@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens authenticated connections to store nodes, all on one event loop, which it owns. Thread-safe. */
 final class NodeConnector implements AutoCloseable {
-    private static final int MIN_PROTOCOL_VERSION = 2;
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
     /** A page of a scan has up to 1 MiB of other entities before its largest. */
@@ -89,7 +88,7 @@ final class NodeConnector implements AutoCloseable {
     /** A node refuses a later protocol version than its own with {@code FAILED_PRECONDITION}, and closes the connection. */
     private CompletableFuture<NodeConnection> negotiateVersion(HostAndPort address, int version) {
         return connect(address, new Request.Hello(version, hello.nodeToken(), hello.writeToken()))
-                .exceptionallyCompose(failure -> version > MIN_PROTOCOL_VERSION
+                .exceptionallyCompose(failure -> version > StoreMessage.PREVIOUS_PROTOCOL_VERSION
                                 && StoreFutures.translateFailure(failure).getCode() == Code.FAILED_PRECONDITION
                         ? negotiateVersion(address, version - 1)
                         : CompletableFuture.failedFuture(failure));

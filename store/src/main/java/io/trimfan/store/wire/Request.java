@@ -53,9 +53,7 @@ public sealed interface Request<R extends Reply> extends StoreMessage {
      * Lists the {@link io.trimfan.store.backend.IdPage#SIZE} entities that follow {@code lastId} in the shard's own order, once the replica
      * has applied {@code minIndex}.
      */
-    record ListIds(long minIndex, Scope scope, @Nullable Long lastId) implements Request<Reply.Sample> {
-        public static final int MIN_PROTOCOL_VERSION = 4;
-    }
+    record ListIds(long minIndex, Scope scope, @Nullable Long lastId) implements Request<Reply.Sample> {}
 
     /** Reads about a megabyte of the first {@code keys} whole, once the replica has applied {@code minIndex}. The reply has absent ones too. */
     record ReadEntities(long minIndex, List<EntityKey> keys) implements Request<Reply.ScanPage> {}

@@ -13,7 +13,6 @@ import io.trimfan.core.change.EncodedTransitions;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.change.MoveMark;
-import io.trimfan.core.change.RowTransition;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.store.member.NodeStatus;
@@ -52,7 +51,6 @@ public final class StoreCodec {
     private static final int FAILURE = 96;
     private static final int STATUS = 97;
     private static final int ROWS = 98;
-    private static final int CHANGES_VERSION_1 = 99;
     private static final int LAYOUT = 100;
     private static final int SAMPLE = 101;
     private static final int COMMITTED = 102;
@@ -75,7 +73,7 @@ public final class StoreCodec {
     /** Like {@link #encode(long, StoreMessage)}, but leaves out what a peer of {@code protocolVersion} cannot read. */
     public static ByteBuf encode(long requestId, StoreMessage message, int protocolVersion) {
         ByteBuf body = Payload.allocateBuffer(Payload.checkSize(estimateSize(message)));
-        int type = writeBody(body, message, protocolVersion);
+        int type = writeBody(body, message, protocolVersion == StoreMessage.PREVIOUS_PROTOCOL_VERSION);
         return Frame.of(type, Frame.allocateHeader().writeLongLE(requestId), Payload.of(body))
                 .joinBuffers();
     }
@@ -94,7 +92,7 @@ public final class StoreCodec {
     }
 
     /** Returns the message's type. */
-    private static int writeBody(ByteBuf body, StoreMessage message, int protocolVersion) {
+    private static int writeBody(ByteBuf body, StoreMessage message, boolean isForPreviousRelease) {
         return switch (message) {
             case Request.Hello hello -> {
                 writeString(body.writeIntLE(hello.version()), hello.nodeToken());
@@ -151,8 +149,8 @@ public final class StoreCodec {
             }
             case Reply.Status reply -> {
                 writeBytes(
-                        body, Json.toBytes(protocolVersion < 5 ? reply.status().toLegacyStatus() : reply.status()));
-                if (protocolVersion < 3 || reply.timeMillis() == null) {
+                        body, Json.toBytes(isForPreviousRelease ? reply.status().toLegacyStatus() : reply.status()));
+                if (reply.timeMillis() == null) {
                     yield STATUS;
                 }
                 body.writeLongLE(reply.timeMillis());
@@ -163,7 +161,7 @@ public final class StoreCodec {
                 for (byte[] row : reply.rows()) {
                     writeBytes(body, row);
                 }
-                if (protocolVersion == 1 || reply.ttlMillis().length == 0) {
+                if (reply.ttlMillis().length == 0) {
                     yield ROWS;
                 }
                 Arrays.stream(reply.ttlMillis()).forEach(body::writeLongLE);
@@ -172,13 +170,7 @@ public final class StoreCodec {
             case Reply.Changes changes -> {
                 body.writeLongLE(changes.index()).writeLongLE(changes.ageNanos());
                 body.writeBoolean(changes.truncated()).writeBoolean(changes.complete());
-                if (protocolVersion == 1) {
-                    writeList(
-                            body,
-                            Lists.transform(changes.transitions().decode(), RowTransition::key),
-                            StoreCodec::writeKey);
-                    yield CHANGES_VERSION_1;
-                }
+
                 writeBytes(body, changes.transitions().bytes());
                 yield CHANGES;
             }
@@ -191,18 +183,11 @@ public final class StoreCodec {
                 yield SAMPLE;
             }
             case Reply.Committed commit
-            when protocolVersion < 3 && commit.outcomes().contains(ChangeOutcome.TOO_LARGE) ->
-                writeBody(
-                        body,
-                        new Reply.Failure(
-                                Code.TOO_LARGE, "a change would make a group or an entity exceed its size limit"),
-                        protocolVersion);
-            case Reply.Committed commit
-            when protocolVersion < 5 && commit.outcomes().contains(ChangeOutcome.MOVED) ->
-                writeBody(body, new Reply.Failure(Code.FAILED_PRECONDITION, MoveMark.MOVED_MESSAGE), protocolVersion);
+            when isForPreviousRelease && commit.outcomes().contains(ChangeOutcome.MOVED) ->
+                writeBody(body, new Reply.Failure(Code.FAILED_PRECONDITION, MoveMark.MOVED_MESSAGE), true);
             case Reply.Committed commit -> {
                 List<ChangeResult> results =
-                        protocolVersion < 4 ? Lists.transform(commit.outcomes(), ChangeResult::of) : commit.results();
+                        isForPreviousRelease ? Lists.transform(commit.outcomes(), ChangeResult::of) : commit.results();
                 writeBytes(body.writeLongLE(commit.index()), ChangeResult.encodeAll(results));
                 yield COMMITTED;
             }
@@ -255,16 +240,13 @@ public final class StoreCodec {
                         Json.parse(readBytes(body), NodeStatus.class, "a store node's status"),
                         type == STATUS ? null : Long.valueOf(body.readLongLE()));
             case ROWS, ROWS_WITH_TTLS -> readRows(body, type == ROWS_WITH_TTLS);
-            case CHANGES, CHANGES_VERSION_1 ->
+            case CHANGES ->
                 new Reply.Changes(
                         body.readLongLE(),
                         body.readLongLE(),
                         body.readBoolean(),
                         body.readBoolean(),
-                        type == CHANGES
-                                ? new EncodedTransitions(readBytes(body))
-                                : EncodedTransitions.of(
-                                        readList(body, buffer -> RowTransition.ofUnspecified(readKey(buffer)))));
+                        new EncodedTransitions(readBytes(body)));
             case LAYOUT -> new Reply.Layout(readNullableBytes(body));
             case SAMPLE -> new Reply.Sample(readList(body, StoreCodec::readKey));
             case COMMITTED ->

@@ -2,11 +2,14 @@ package io.trimfan.store.wire;
 
 /** A message between a client and a node of the replicated store. */
 public sealed interface StoreMessage permits Request, Reply, StoreMessage.Probe {
-    /** Version 3 adds the outcome {@code TOO_LARGE} and the shard's time. Version 4 adds {@link Probe}, {@link Request.ListIds} and the importer's scan. Version 5 adds the status's zone and rule version, and the messages and the outcome of a move. */
-    int PROTOCOL_VERSION = 5;
+    /**
+     * Version 4 adds {@link Probe}, {@link Request.ListIds}, the importer's scan, each group's outcome, the status's zone and rule version,
+     * and the messages and the outcome of a move.
+     */
+    int PROTOCOL_VERSION = 4;
 
-    /** A node answers older clients in their version, so the store's nodes are upgraded first. */
-    int MIN_PROTOCOL_VERSION = 1;
+    /** That of the previous release. A node answers a client in the client's version. */
+    int PREVIOUS_PROTOCOL_VERSION = 3;
 
     /** A node asks whether the client that sent a write is still running. The client sends it back with the same ID. */
     record Probe() implements StoreMessage {}

@@ -25,13 +25,13 @@ class NodeConnectorTest {
     private static final int TIMEOUT_MILLIS = 60_000;
 
     @Test
-    void eachEarlierProtocolVersionIsTriedInTurn() throws IOException {
+    void previousProtocolVersionIsTriedAfterARefusal() throws IOException {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
                 NodeConnector connector = new NodeConnector(Credentials.NONE)) {
             listener.setSoTimeout(TIMEOUT_MILLIS);
             var connection = connector.connect(HostAndPort.fromParts("127.0.0.1", listener.getLocalPort()));
 
-            for (int version = StoreMessage.PROTOCOL_VERSION; version >= 2; version--) {
+            for (int version = StoreMessage.PROTOCOL_VERSION; version >= 3; version--) {
                 try (Socket node = listener.accept()) {
                     byte[] hello = encodeFrame(new Request.Hello(version, Credentials.NONE.getToken(Role.NODE), ""));
                     assertThat(node.getInputStream().readNBytes(hello.length)).isEqualTo(hello);

@@ -63,22 +63,6 @@ final class StoreCodecTest {
     }
 
     @Test
-    void clientOfVersion1GetsOnlyTheKeysOfChanges() {
-        EntityKey key = new EntityKey(Scope.CANDIDATE, 7);
-        Reply.Changes changes = new Reply.Changes(
-                5, 6, false, true, EncodedTransitions.of(List.of(new RowTransition(key, 1, 2, Set.of("counts")))));
-
-        Frame frame = encodeFrame(1, changes, 1);
-
-        assertThat(frame.getType()).isEqualTo(99);
-        assertThat(ByteBufUtil.hexDump(frame.body().buffer()))
-                .isEqualTo("0500000000000000" + "0600000000000000" + "0001" + "01000000" + "010700000000000000");
-        assertThat(StoreCodec.decode(frame).message())
-                .isEqualTo(new Reply.Changes(
-                        5, 6, false, true, EncodedTransitions.of(List.of(RowTransition.ofUnspecified(key)))));
-    }
-
-    @Test
     void clientOfVersion3GetsOneBytePerOutcome() {
         Frame frame = encodeFrame(1, new Reply.Committed(5, List.of(PARTIAL_RESULT)), 3);
 
@@ -86,14 +70,14 @@ final class StoreCodecTest {
     }
 
     @Test
-    void clientOfVersion4GetsNoZoneKey() {
+    void clientOfVersion3GetsNoZoneKey() {
         StoreMessage status = createMessages(1, new byte[0], true).stream()
                 .filter(Reply.Status.class::isInstance)
                 .findAny()
                 .orElseThrow();
 
-        assertThat(encodeFrame(1, status, 5).body().buffer().toString(UTF_8)).contains("zone");
-        assertThat(encodeFrame(1, status, 4).body().buffer().toString(UTF_8)).doesNotContain("zone", "rule_version");
+        assertThat(encodeFrame(1, status, 4).body().buffer().toString(UTF_8)).contains("zone");
+        assertThat(encodeFrame(1, status, 3).body().buffer().toString(UTF_8)).doesNotContain("zone", "rule_version");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.trimfan.transport;
 
-import static io.trimfan.transport.Message.ANY_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -16,8 +15,10 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.feature.ValueType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +26,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the codec with the frames of release 0.1, which its roots and leaves exchange with newer ones during an upgrade. */
-class ProtocolVersion1Test {
+/** Compares the codec with the frames of the previous release, which its roots and leaves exchange with newer ones during an upgrade. */
+class ProtocolVersion7Test {
     private static final Signature SIGNATURE =
             Signature.of(List.of(Feature.of("likes", Scope.CANDIDATE, ValueType.INT32)));
     private static final LeafIdentity LEAF = new LeafIdentity("cluster", "p0", "p0-0");
@@ -34,7 +35,7 @@ class ProtocolVersion1Test {
 
     @ParameterizedTest(name = "{0}")
     @MethodSource("listMessages")
-    void frameOfVersion1Decodes(String name, Message expected) throws IOException {
+    void frameOfVersion7Decodes(String name, Message expected) throws IOException {
         Message decoded = MessageCodec.decode(readGoldenFrame(name));
 
         if (expected instanceof Message.ScoreReply) {
@@ -44,68 +45,70 @@ class ProtocolVersion1Test {
         }
     }
 
-    /** Release 0.1 ignores fixed fields after those that it knows, and refuses unknown JSON keys. */
     @ParameterizedTest(name = "{0}")
     @MethodSource("listMessages")
-    void encodedFrameOnlyAppendsFixedFields(String name, Message message) throws IOException {
-        Frame expected = readGoldenFrame(name);
-        Frame frame = MessageCodec.encode(message instanceof Message.DesiredState state ? state.toMessage(1) : message);
-
-        assertThat(frame.getType()).isEqualTo(expected.getType());
-        assertThat(frame.header().readableBytes()).isLessThanOrEqualTo(64);
-        assertThat(ByteBufUtil.hexDump(frame.sliceFields())).startsWith(ByteBufUtil.hexDump(expected.sliceFields()));
-        assertThat(ByteBufUtil.getBytes(frame.body().buffer()))
-                .isEqualTo(ByteBufUtil.getBytes(expected.body().buffer()));
-        frame.release();
+    void encodedFrameEqualsThatOfVersion7(String name, Message message) throws IOException {
+        assertEncodedAs(name, message);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"cache-query", "reuse-request"})
-    void rowReuseOfVersion1IsNotReadAsPayload(String name) throws IOException {
+    void rowReuseOfVersion7IsNotReadAsPayload(String name) throws IOException {
         assertThat(MessageCodec.decode(readGoldenFrame(name))).isEqualTo(new Message.ObsoleteRequest(REQUEST_ID));
     }
 
-    /** Later roots require a cache report: 13 bytes of fields, and a count of 0 in the body. */
     @Test
     void obsoleteAnswerIsNoMissingRowsWithAnEmptyCacheReport() throws IOException {
-        Frame expected = readGoldenFrame("no-missing-rows");
-        Frame frame = MessageCodec.encode(new Message.ObsoleteAnswer(REQUEST_ID));
-
-        assertThat(frame.getType()).isEqualTo(expected.getType());
-        assertThat(ByteBufUtil.hexDump(frame.sliceFields()))
-                .isEqualTo(ByteBufUtil.hexDump(expected.sliceFields()) + "00".repeat(13));
-        assertThat(ByteBufUtil.getBytes(frame.body().buffer())).containsExactly(0, 0);
-        frame.release();
+        assertEncodedAs("no-missing-rows", new Message.ObsoleteAnswer(REQUEST_ID));
     }
 
     static List<Arguments> listMessages() {
-        Deployment deployment = new Deployment(
-                "click", new Revision(1, 2), "v1", new Canary("v2", 50, List.of("p0-0")), List.of(), List.of());
+        Canary canary = new Canary("v2", 50, List.of(), Canary.Mode.USERS, Instant.EPOCH);
+        Deployment deployment = new Deployment("click", new Revision(1, 2), "v1", canary, List.of(), List.of());
         Topology topology = Topology.EMPTY.addPartitions(List.of("p0")).assignModel("click", List.of("p0"));
         Payload payload = Payload.of(Unpooled.wrappedBuffer(new byte[] {1, 0, 0, 0, 2, 0, 0, 0}));
+        Message.Announcement announcement = new Message.Announcement(3, "click", "v1", SIGNATURE);
         return List.of(
-                arguments("hello", new Message.Hello(1, 1, LEAF, "token")),
-                arguments("welcome", new Message.Welcome(1, LEAF)),
+                arguments("hello", new Message.Hello(1, 7, LEAF, "token")),
+                arguments("welcome", new Message.Welcome(7, LEAF)),
                 arguments("refusal", new Message.Refusal("reason")),
-                arguments("desired-state", new Message.DesiredState(topology, deployment)),
-                arguments("announcement", new Message.Announcement(ANY_VERSION, "click", "v1", SIGNATURE)),
+                arguments("desired-state", new Message.DesiredState(topology, deployment, Map.of("v1", "digest"))),
+                arguments("announcement", announcement),
+                arguments("standby", new Message.Standby(announcement)),
                 arguments("withdrawal", new Message.Withdrawal()),
+                arguments("acknowledgement", new Message.Acknowledgement("r0", 2)),
+                arguments("pause-notice", new Message.PauseNotice(true)),
+                arguments("progress", new Message.Progress()),
+                arguments("catalog-request", new Message.CatalogRequest("known")),
+                arguments("catalog-reply", new Message.CatalogReply("known", null)),
                 arguments("union-definition", new Message.UnionDefinition(SIGNATURE)),
                 arguments(
                         "plain-request",
                         new Message.ScoreRequest(
-                                REQUEST_ID, SIGNATURE.getId(), ANY_VERSION, false, 1000, 120_000, 2, 8, payload)),
+                                REQUEST_ID, SIGNATURE.getId(), 3, false, 1000, 120_000, 2, 8, payload)),
                 arguments(
                         "reply",
-                        new Message.ScoreReply(REQUEST_ID, "click", "v1", SIGNATURE.getId(), new float[] {1, 2})),
+                        new Message.ScoreReply(
+                                REQUEST_ID, "click", "v1", SIGNATURE.getId(), new float[] {1, 2}, List.of(), 4, 5, 0)),
                 arguments("signature-mismatch", new Message.SignatureMismatch(REQUEST_ID, SIGNATURE)),
                 arguments("rejection", new Message.Rejection(REQUEST_ID, Message.RejectionReason.EXPIRED)),
                 arguments("ping", new Message.Ping(1000)));
     }
 
+    private static void assertEncodedAs(String name, Message message) throws IOException {
+        Frame expected = readGoldenFrame(name);
+        Frame frame = MessageCodec.encode(message);
+
+        assertThat(frame.getType()).isEqualTo(expected.getType());
+        assertThat(ByteBufUtil.hexDump(frame.sliceFields())).isEqualTo(ByteBufUtil.hexDump(expected.sliceFields()));
+        assertThat(ByteBufUtil.getBytes(frame.body().buffer()))
+                .isEqualTo(ByteBufUtil.getBytes(expected.body().buffer()));
+        frame.release();
+    }
+
     private static Frame readGoldenFrame(String name) throws IOException {
         Properties frames = new Properties();
-        try (InputStream input = ProtocolVersion1Test.class.getResourceAsStream("protocol-1.properties")) {
+        try (InputStream input = ProtocolVersion7Test.class.getResourceAsStream("protocol-7.properties")) {
             frames.load(input);
         }
         return Frame.read(
