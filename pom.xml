@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.trimfan</groupId>
   <artifactId>trimfan</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A root-leaf scoring service that sends each leaf only the features its model reads.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-client</artifactId>
   <description>The Java client, which balances over roots and hides the failure of one.</description>

@@ -1,4 +1,4 @@
-# Build from the top of an unpacked release archive: docker build --file deploy/Dockerfile --tag trimfan:0.2.0 .
+# Build from the top of an unpacked release archive: docker build --file deploy/Dockerfile --tag trimfan:0.3.0 .
 # This file has never been built by a container engine; docs/operations.md says what was checked.
 FROM eclipse-temurin:25-jdk
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-ingest</artifactId>
   <description>Feature file readers, the bulk loader, and backups and copies of stores.</description>

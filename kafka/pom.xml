@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-kafka</artifactId>
   <description>The command "features consume". It has its own jar, so that Kafka's client is on no server's class path.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-launcher</artifactId>
   <description>Starts and stops a local cluster's processes.</description>

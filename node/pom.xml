@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-node</artifactId>
   <description>What every server process shares: credentials, metrics and health endpoints.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-resident</artifactId>
   <description>Resident rows: a leaf's tables, a root's index, and the payloads that name their rows.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.trimfan</groupId>
     <artifactId>trimfan</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>trimfan-stream</artifactId>
   <description>The stream of candidate rows: its protocol, and the subscriber that roots, leaves and standby publishers use.</description>

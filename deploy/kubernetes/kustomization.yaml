@@ -15,7 +15,7 @@ resources:
   - network-policy.yaml
 images:
   - name: trimfan
-    newTag: 0.2.0
+    newTag: 0.3.0
 configMapGenerator:
   - name: trimfan
     literals:
