@@ -120,11 +120,6 @@ public final class StoreNode implements AutoCloseable {
         }
 
         @Override
-        public boolean hasLegacyVoter() {
-            return supervisor.getMonitor().hasLegacyVoter();
-        }
-
-        @Override
         public byte[] handleCall(PeerMethod method, byte[] body) throws IOException {
             return switch (method) {
                 case GET_STATE -> Json.toBytes(supervisor.handlePoll(body));

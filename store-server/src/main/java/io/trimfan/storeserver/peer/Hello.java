@@ -13,7 +13,7 @@ record Hello(int version, String token, @Nullable NodeIdentity recipient) {
     static final int VERSION = 1;
     static final int MAX_BYTES = 1024;
 
-    /** The body of the response. It is empty from a <i>legacy</i> node, whose release replicates with the node token. */
+    /** The body of the response, which the previous release requires. */
     static final String ACCEPTED = "ACCEPTED";
 
     @Override

@@ -2,7 +2,6 @@ package io.trimfan.storeserver.peer;
 
 import com.google.common.base.Enums;
 import com.google.common.collect.Maps;
-import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.Json;
 import io.trimfan.core.TrimfanException;
@@ -52,8 +51,6 @@ public final class PeerClient implements AutoCloseable {
     private final Map<Socket, PeerMethod> connectingSockets = new ConcurrentHashMap<>();
     private final Map<PeerConnection, PeerMethod> activeCalls = new ConcurrentHashMap<>();
 
-    private final Set<HostAndPort> legacyAddresses = ConcurrentHashMap.newKeySet();
-
     public PeerClient(Credentials credentials) {
         this.credentials = credentials;
         TlsFiles tls = credentials.getTls();
@@ -74,7 +71,7 @@ public final class PeerClient implements AutoCloseable {
         try {
             PeerConnection connection = takeConnection(pool);
             if (connection == null) {
-                connection = connect(endpoint, endpoint.role, method, timeout);
+                connection = connect(endpoint, method, timeout);
             }
             byte[] response;
             activeCalls.put(connection, method);
@@ -120,31 +117,20 @@ public final class PeerClient implements AutoCloseable {
         }
     }
 
-    private PeerConnection connect(Endpoint endpoint, Role role, PeerMethod method, Duration timeout)
-            throws IOException {
-        String token = credentials.getToken(role);
+    private PeerConnection connect(Endpoint endpoint, PeerMethod method, Duration timeout) throws IOException {
+        String token = credentials.getToken(endpoint.role);
         // A channel's socket reacts to interrupts, which is how Ratis stops its threads.
         Socket socket = SocketChannel.open().socket();
         connectingSockets.put(socket, method);
         try {
             socket.connect(new InetSocketAddress(endpoint.host, endpoint.port), (int) timeout.toMillis());
             PeerConnection connection = new PeerConnection(socket, startTls(socket, endpoint));
-            byte[] response = exchangeFrames(
+            var _ = exchangeFrames(
                     connection,
                     Hello.LABEL,
                     Json.toBytes(new Hello(Hello.VERSION, token, endpoint.recipient)),
                     timeout);
-            HostAndPort address = HostAndPort.fromParts(endpoint.host, endpoint.port);
-            if (response.length > 0) {
-                legacyAddresses.remove(address);
-                return connection;
-            }
-            legacyAddresses.add(address);
-            if (role == method.getLegacyRole()) {
-                return connection;
-            }
-            connection.close();
-            return connect(endpoint, method.getLegacyRole(), method, timeout);
+            return connection;
         } catch (IOException e) {
             socket.close();
             throw e;
@@ -187,11 +173,6 @@ public final class PeerClient implements AutoCloseable {
         } finally {
             timer.cancel(false);
         }
-    }
-
-    /** Whether the last connection to {@code member} reached a node whose release replicates with the node token. */
-    public boolean isLegacy(StoreMember member) {
-        return legacyAddresses.contains(HostAndPort.fromParts(member.host(), member.peerPort()));
     }
 
     /** Fails the calls of the given methods that are in progress. */

@@ -40,13 +40,4 @@ public enum PeerMethod {
     Role getRole() {
         return role;
     }
-
-    /** Returns the role that a legacy node presents and requires. See {@link Hello#ACCEPTED}. */
-    Role getLegacyRole() {
-        return switch (this) {
-            case CREATE_STORE, RELAY_ENTRY, PROPOSE_BATCHES, PROBE_SENDER, RECORD_STOP, REPLACE_VOTER, OVERRIDE_GUARD ->
-                Role.ADMIN;
-            default -> Role.NODE;
-        };
-    }
 }

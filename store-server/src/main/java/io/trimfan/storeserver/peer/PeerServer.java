@@ -41,9 +41,6 @@ public final class PeerServer implements AutoCloseable {
         @Nullable
         NodeIdentity findIdentity();
 
-        /** Whether a voter of this shard currently runs a legacy release, which can present only the node token. */
-        boolean hasLegacyVoter();
-
         /** May block. The caller receives the message of an exception. */
         byte[] handleCall(PeerMethod method, byte[] body) throws IOException;
 
@@ -146,8 +143,7 @@ public final class PeerServer implements AutoCloseable {
         if (method == null) {
             throw invalidArgument("unknown method '%s'", request.label());
         }
-        if (!credentials.isAuthorized(method.getRole(), hello.token())
-                && !(handler.hasLegacyVoter() && credentials.isAuthorized(method.getLegacyRole(), hello.token()))) {
+        if (!credentials.isAuthorized(method.getRole(), hello.token())) {
             throw reject(Code.PERMISSION_DENIED, "%s requires the %s token".formatted(method, method.getRole()));
         }
         NodeIdentity identity = handler.findIdentity();

@@ -38,7 +38,6 @@ public final class PeerPoller {
     private static final Logger LOG = LoggerFactory.getLogger(PeerPoller.class);
     private static final Duration MAX_HEALTHY_AGE = Duration.ofSeconds(3);
     private static final Duration MAX_RECENT_AGE = Duration.ofSeconds(1);
-    private static final Duration LEGACY_VOTER_TIMEOUT = Duration.ofSeconds(10);
     private static final double WARNINGS_PER_SECOND = 1.0 / 30;
 
     private final StoreNodeOptions options;
@@ -61,7 +60,6 @@ public final class PeerPoller {
     private final AtomicInteger roundCount = new AtomicInteger();
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private volatile long leaderConfirmedNanos = System.nanoTime();
-    private volatile long legacyVoterNanos = System.nanoTime() - LEGACY_VOTER_TIMEOUT.toNanos();
     private volatile List<UUID> initialDiskIds = List.of();
 
     public PeerPoller(StoreNodeOptions options, PeerClient peers, ReplicaEvents events, ShardClock clock) {
@@ -133,9 +131,6 @@ public final class PeerPoller {
                 }
                 if (identity.storeId().equals(storeId) && state.status().nodeId() != identity.nodeId()) {
                     responsesByNodeId.put(state.status().nodeId(), new Response(state, System.nanoTime()));
-                    if (peers.isLegacy(target) && isOwnVoter(state.status().nodeId())) {
-                        legacyVoterNanos = startNanos;
-                    }
                     if (!state.initialDiskIds().isEmpty()) {
                         initialDiskIds = state.initialDiskIds();
                     }
@@ -207,11 +202,6 @@ public final class PeerPoller {
 
     private boolean isOwnVoter(int nodeId) {
         return listMembers(options.self().shard()).anyMatch(member -> member.id() == nodeId && member.voter());
-    }
-
-    /** Only a response to this node's own poll counts, since a caller could claim any release. */
-    public boolean hasLegacyVoter() {
-        return System.nanoTime() - legacyVoterNanos < LEGACY_VOTER_TIMEOUT.toNanos();
     }
 
     /** Returns the initial voters' disk IDs that another node of this store has reported, or an empty list. */

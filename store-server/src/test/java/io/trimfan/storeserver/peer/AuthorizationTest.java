@@ -1,7 +1,5 @@
 package io.trimfan.storeserver.peer;
 
-import static io.trimfan.node.PortAllocator.reservePortUntilExit;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -13,8 +11,6 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
-import io.trimfan.store.member.NodeIdentity;
-import io.trimfan.store.member.StoreMember;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.store.wire.StoreCodec;
@@ -24,14 +20,12 @@ import io.trimfan.storeserver.TestRows;
 import io.trimfan.storeserver.TestStore;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,47 +60,6 @@ final class AuthorizationTest {
         }
     }
 
-    @Test
-    void theNodeTokenReplicatesWhileAVoterRunsALegacyRelease() throws IOException {
-        int port = reservePortUntilExit();
-        try (var _ = new PeerServer("127.0.0.1", port, CREDENTIALS, new PeerServer.Handler() {
-            @Override
-            public NodeIdentity findIdentity() {
-                return null;
-            }
-
-            @Override
-            public boolean hasLegacyVoter() {
-                return true;
-            }
-
-            @Override
-            public byte[] handleCall(PeerMethod method, byte[] body) {
-                return body;
-            }
-
-            @Override
-            public void onRejection() {}
-        })) {
-            for (PeerMethod method : PeerMethod.values()) {
-                assertThat(listAcceptedTokens(port, method))
-                        .as(method.name())
-                        .isEqualTo(
-                                switch (method) {
-                                    case GET_STATE -> List.of("node");
-                                    case CREATE_STORE,
-                                            RELAY_ENTRY,
-                                            PROPOSE_BATCHES,
-                                            PROBE_SENDER,
-                                            RECORD_STOP,
-                                            REPLACE_VOTER,
-                                            OVERRIDE_GUARD -> List.of("admin");
-                                    default -> List.of("node", "admin");
-                                });
-            }
-        }
-    }
-
     /** Names no recipient, which a node checks after the token, so that no method but a poll takes effect. */
     private static List<String> listAcceptedTokens(int port, PeerMethod method) throws IOException {
         List<String> acceptedNames = new ArrayList<>();
@@ -126,34 +79,6 @@ final class AuthorizationTest {
             }
         }
         return acceptedNames;
-    }
-
-    @Test
-    void aLegacyNodeIsCalledWithTheNodeToken() throws Exception {
-        try (ServerSocket legacyPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                PeerClient client = new PeerClient(CREDENTIALS)) {
-            StoreMember member = new StoreMember(1, 0, "127.0.0.1", 1, legacyPort.getLocalPort(), 2, true);
-            FutureTask<byte[]> call = new FutureTask<>(
-                    () -> client.call(member, null, PeerMethod.APPEND_ENTRIES, new byte[0], TestStore.TIMEOUT));
-            Thread.ofPlatform().start(call);
-            legacyPort.setSoTimeout((int) TestStore.TIMEOUT.toMillis());
-            for (Role expectedRole : List.of(Role.ADMIN, Role.NODE)) {
-                try (Socket socket = legacyPort.accept();
-                        PeerConnection connection = new PeerConnection(socket, socket)) {
-                    Hello hello =
-                            Json.parse(connection.readFrame(Hello.MAX_BYTES).body(), Hello.class, "hello");
-                    assertThat(hello.token()).isEqualTo(CREDENTIALS.getToken(expectedRole));
-                    connection.writeFrame(PeerConnection.OK, new byte[0]);
-                    if (expectedRole == Role.NODE) {
-                        connection.writeFrame(
-                                PeerConnection.OK,
-                                connection.readFrame(0).label().getBytes(UTF_8));
-                    }
-                }
-            }
-            assertThat(call.get()).asString(UTF_8).isEqualTo("APPEND_ENTRIES");
-            assertThat(client.isLegacy(member)).isTrue();
-        }
     }
 
     @Test
