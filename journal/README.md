@@ -35,6 +35,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [A leaf's resident tables and kernels](resident-tables.md)
 - [The resident set](resident-set.md)
 - [The publisher and its stream](publisher.md)
+- [Starting all publishers](publisher-restart.md)
 - [Distributing the leaves' tables](table-distribution.md)
 - [Leaves that lag, and a stream without credit](lagging-leaves.md)
 - [Heavy updates, and loads beside frames](heavy-updates.md)

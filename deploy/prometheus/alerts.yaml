@@ -217,7 +217,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Fewer than two publishers have a current table, so the next failure makes every leaf load its rows again.
+          summary: Fewer than two publishers have a current table, so after the next failure roots fetch every row until a publisher has read the store again.
 
       - alert: TrimfanOverload
         expr: sum(rate(trimfan_root_refused_requests_total[2m])) / sum(rate(trimfan_root_responses_total[2m])) > 0.001

@@ -3,13 +3,16 @@ package io.trimfan.publisher;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.publisher.replica.ReplicaConsumer;
+import io.trimfan.publisher.replica.ReplicaSourceSelector;
 import io.trimfan.publisher.residency.ResidentSet;
 import io.trimfan.publisher.serving.StreamServer;
 import io.trimfan.publisher.source.CandidateStore;
 import io.trimfan.publisher.source.FeedLog;
+import io.trimfan.publisher.source.OrdinalRecovery;
 import io.trimfan.publisher.source.SourceContext;
 import io.trimfan.publisher.source.StoreFeed;
 import io.trimfan.publisher.source.StoreFollower;
@@ -60,6 +63,8 @@ public final class PublisherEngine {
     private final PublisherDirectory directory;
     private final ReplicaConsumer replica;
     private final Subscriber subscriber;
+    private final ReplicaSourceSelector loadSources;
+    private final OrdinalRecovery recovery;
     private final Election election = new Election();
 
     /** Null on a standby. */
@@ -95,12 +100,15 @@ public final class PublisherEngine {
                 meterRegistry.counter("trimfan.publisher.comparisons"),
                 this::publishChange,
                 this::stopAfterFailure);
+        loadSources = new ReplicaSourceSelector(instanceId);
+        recovery = new OrdinalRecovery(source, () -> startEpoch(true));
         server = new StreamServer(
                 table,
                 settings.credentials(),
                 settings.senders(),
                 new PublisherStatus(instanceId, false, false, false, EpochHistory.EMPTY, ""),
                 residentSet,
+                (root, keys) -> scheduler.execute(() -> recovery.handleKeys(root, keys)),
                 meterRegistry);
         directory =
                 new PublisherDirectory(connector, settings.credentials(), settings.nodeId(), true, this::followPeers);
@@ -110,6 +118,7 @@ public final class PublisherEngine {
                 store.getShardCount(),
                 scheduler::getNanoTime,
                 this::publishChange,
+                server::notifyReplicaLoads,
                 this::stopAfterFailure);
         subscriber = new Subscriber(directory, replica, store.getIdentity()::hasSameRows, scheduler::getNanoTime);
         registerGauges(meterRegistry);
@@ -161,7 +170,13 @@ public final class PublisherEngine {
         }
         if (follower == null) {
             logs.forEach(FeedLog::skipUnreadIds);
+        }
+        recovery.handleTick();
+        if (!isActive()) {
             subscriber.handleTick();
+            if (loadSources.handleTick(replica.takeAdvance() || !replica.isLoading())) {
+                followPeers();
+            }
             if (isLagging() != getStatus().lagging()) {
                 publishChange();
             }
@@ -173,6 +188,10 @@ public final class PublisherEngine {
         if (follower != null) {
             follower.handleTick();
         }
+    }
+
+    private boolean isActive() {
+        return follower != null || recovery.isInProgress();
     }
 
     private boolean isLagging() {
@@ -218,14 +237,24 @@ public final class PublisherEngine {
 
     private void takeOver() {
         subscriber.setAddress(null);
+        if (recovery.tryStart()) {
+            publishChange();
+        } else {
+            startEpoch(false);
+        }
+    }
+
+    private void startEpoch(boolean isRecovered) {
         int epochNumber = 1
-                + Stream.concat(Stream.of(getStatus()), listPeers().stream())
-                        .mapToInt(status -> status.history().selectLatest().number())
+                + Stream.concat(
+                                Stream.of(table.getReplication().getHistory()),
+                                listPeers().stream().map(PublisherStatus::history))
+                        .mapToInt(history -> history.selectLatest().number())
                         .max()
                         .orElse(0);
         logger.info("Following the feature store in epoch {}, from batch {}", epochNumber, table.getBatch());
         try {
-            table.applyChange(() -> follower = new StoreFollower(source, epochNumber, random.nextLong()));
+            table.applyChange(() -> follower = new StoreFollower(source, epochNumber, random.nextLong(), isRecovered));
             publishChange();
         } catch (RuntimeException e) {
             stopAfterFailure(e);
@@ -237,13 +266,27 @@ public final class PublisherEngine {
             return;
         }
         server.setClusterId(directory.getClusterId());
-        if (follower != null && Election.shouldResign(getStatus(), listPeers())) {
+        if (isActive() && Election.shouldResign(getStatus(), listPeers())) {
             logger.info("Becoming a standby, because another publisher has a later epoch or a whole table");
-            follower.stopFollowing();
-            follower = null;
+            resign();
             publishChange();
         }
-        subscriber.setAddress(follower == null ? directory.selectActiveAddress(instanceId) : null);
+        subscriber.setAddress(isActive() ? null : selectSourceAddress());
+    }
+
+    private @Nullable String selectSourceAddress() {
+        return replica.isLoading()
+                ? loadSources.selectAddress(Maps.filterValues(
+                        directory.copyReachableStatuses(), status -> status.instanceId() != instanceId))
+                : directory.selectActiveAddress(instanceId);
+    }
+
+    private void resign() {
+        recovery.cancel();
+        if (follower != null) {
+            follower.stopFollowing();
+            follower = null;
+        }
     }
 
     private List<PublisherStatus> listPeers() {
@@ -267,7 +310,7 @@ public final class PublisherEngine {
         server.setResidentSet(residentSet.getStatus());
         server.publishChange(new PublisherStatus(
                 instanceId,
-                follower != null,
+                isActive(),
                 ready,
                 isLagging(),
                 table.getReplication().getHistory(),
@@ -279,10 +322,7 @@ public final class PublisherEngine {
             return;
         }
         failed = true;
-        if (follower != null) {
-            follower.stopFollowing();
-            follower = null;
-        }
+        resign();
         subscriber.setAddress(null);
         directory.closeConnections();
         publishChange();

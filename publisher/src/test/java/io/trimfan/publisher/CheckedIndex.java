@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.trimfan.publisher.SimulatedNetwork.Node;
 import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.KeyVisitor;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.transport.StreamPosition;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class CheckedIndex implements IndexListener {
     int ordinalCount;
     long entryCount;
     long batchCount;
+    long visitedKeyCount;
 
     /** By the network's clock. */
     long[] provenNanos = {};
@@ -71,6 +73,17 @@ final class CheckedIndex implements IndexListener {
                                         : version.expiryNanos() + node.clockOffsetNanos);
                 entryByOrdinal.put(ordinal, entry);
                 entryById.put(entry.id, entry);
+            }
+        }
+    }
+
+    @Override
+    public void visitKeys(int fromOrdinal, int toOrdinal, KeyVisitor visitor) {
+        for (int ordinal = fromOrdinal; ordinal < toOrdinal; ordinal++) {
+            Entry entry = entryByOrdinal.get(ordinal);
+            if (entry != null && entry.equals(entryById.get(entry.id))) {
+                visitedKeyCount++;
+                visitor.visitKey(ordinal, entry.id, entry.revision);
             }
         }
     }

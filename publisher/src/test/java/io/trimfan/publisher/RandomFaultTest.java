@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,6 +68,23 @@ final class RandomFaultTest {
         runFaults(seed, () -> {
             while (cluster.tables.size() < 10) {
                 cluster.addRelayingTable(CLICKS, QUALITY);
+            }
+        });
+    }
+
+    /** The faults overlap the recovery of the ordinals and the standbys' chain. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void subscribersConvergeAfterRestartsOfAllPublishers(long seed) {
+        runFaults(seed, () -> {
+            if (random.nextInt(3) == 0
+                    && Stream.of(cluster.publishers).noneMatch(publisher -> publisher.node().crashed)) {
+                cluster.crashPublishers();
+                IntStream.range(0, cluster.publishers.length).forEach(cluster::startPublisher);
+                for (Publisher publisher : cluster.publishers) {
+                    applyTemporarily(isOn -> publisher.node().byteNanos = isOn ? random.nextLong(30_000) : 0);
+                }
+                cluster.network.runForMillis(random.nextInt(2_500));
             }
         });
     }

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.trimfan.core.catalog.Signature;
@@ -35,10 +36,20 @@ final class SimulatedCluster {
         }
 
         double countStaleRows() {
+            return countRows("stale");
+        }
+
+        double countRows(String state) {
             return meters.get("trimfan.publisher.rows")
-                    .tag("state", "stale")
+                    .tag("state", state)
                     .gauge()
                     .value();
+        }
+
+        double countSentBytes() {
+            return meters.find("trimfan.publisher.sent.bytes").counters().stream()
+                    .mapToDouble(Counter::count)
+                    .sum();
         }
 
         double readMeter(String name) {
@@ -85,7 +96,15 @@ final class SimulatedCluster {
     /** Starts every publisher, and returns once all have the table. */
     void startPublishers() {
         IntStream.range(0, publishers.length).forEach(this::startPublisher);
-        network.runUntil(() -> List.of(publishers).stream().allMatch(publisher -> publisher.engine.isLoaded()), 10_000);
+        network.runUntil(this::arePublishersLoaded, 10_000);
+    }
+
+    boolean arePublishersLoaded() {
+        return List.of(publishers).stream().allMatch(publisher -> publisher.engine.isLoaded());
+    }
+
+    void crashPublishers() {
+        List.of(publishers).forEach(publisher -> publisher.node().crash());
     }
 
     /** Replaces the publisher's previous run, which must have crashed. */

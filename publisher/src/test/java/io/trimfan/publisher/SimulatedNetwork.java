@@ -92,6 +92,10 @@ final class SimulatedNetwork {
         boolean isolated;
 
         boolean isolatedFromStore;
+
+        /** Nothing arrives from the nodes at these addresses. */
+        List<String> unreachableAddresses = List.of();
+
         private boolean paused;
         private final Queue<Runnable> heldTasks = new ArrayDeque<>();
 
@@ -227,7 +231,7 @@ final class SimulatedNetwork {
         }
 
         private void deliverNext() {
-            if (node.isolated || peer.node.isolated) {
+            if (node.isolated || peer.node.isolated || peer.node.unreachableAddresses.contains(node.address)) {
                 scheduleAfter(MILLISECONDS.toNanos(200), this::deliverNext);
             } else {
                 peer.node.runTask(deliveries.remove());

@@ -53,18 +53,26 @@ final class SimulatedRequests {
         return List.copyOf(idByRank.subList(0, count));
     }
 
-    /** Returns the share of the requested IDs that fail {@code isResident}. */
+    /** Returns the share of the requested IDs that the store has, and that fail {@code isResident}. */
     double computeMissRate(LongPredicate isResident) {
-        return IntStream.range(0, idByRank.size())
-                        .filter(rank -> !isResident.test(idByRank.get(rank)))
-                        .mapToDouble(rank -> cumulativeWeights[rank] - (rank == 0 ? 0 : cumulativeWeights[rank - 1]))
-                        .sum()
-                / cumulativeWeights[idByRank.size() - 1];
+        return sumShares(streamLiveRanks().filter(rank -> !isResident.test(idByRank.get(rank))));
     }
 
     /** Returns the miss rate of the best set of {@code rowCount} rows. */
     double computeBestMissRate(int rowCount) {
-        return 1 - cumulativeWeights[rowCount - 1] / cumulativeWeights[idByRank.size() - 1];
+        return sumShares(streamLiveRanks().skip(rowCount));
+    }
+
+    /** No set can have an entity that a random write has deleted. */
+    private IntStream streamLiveRanks() {
+        return IntStream.range(0, idByRank.size())
+                .filter(rank -> cluster.store.findLiveVersion(idByRank.get(rank)) != null);
+    }
+
+    private double sumShares(IntStream ranks) {
+        return ranks.mapToDouble(rank -> cumulativeWeights[rank] - (rank == 0 ? 0 : cumulativeWeights[rank - 1]))
+                        .sum()
+                / cumulativeWeights[idByRank.size() - 1];
     }
 
     private void sendSamples() {

@@ -5,12 +5,16 @@ import io.trimfan.stream.subscriber.SubscriberState;
 import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.IndexCodec;
+import io.trimfan.stream.wire.IndexKeys;
 import io.trimfan.stream.wire.Progress;
 import io.trimfan.stream.wire.ShapeCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
 import io.trimfan.transport.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A root's subscription. */
 final class IndexConsumer implements StreamConsumer {
@@ -29,6 +33,23 @@ final class IndexConsumer implements StreamConsumer {
     /** Ends the calls of the listener, also from within one. */
     void close() {
         closed = true;
+    }
+
+    /** Returns null unless the index has a whole batch. */
+    @Nullable
+    IndexKeys exportKeys(int fromOrdinal, int toOrdinal) {
+        int batch = state.getPosition().baseBatch();
+        if (closed || batch == 0) {
+            return null;
+        }
+        List<IndexKeys.Key> keys = new ArrayList<>();
+        listener.visitKeys(fromOrdinal, Math.min(toOrdinal, ordinalCount), (ordinal, id, revision) -> {
+            if (!state.getForkedOrdinals().get(ordinal)) {
+                keys.add(new IndexKeys.Key(
+                        ordinal, id, revision, state.getBatches().getBatch(ordinal)));
+            }
+        });
+        return new IndexKeys(state.getHistory(), batch, ordinalCount, toOrdinal, keys);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.trimfan.stream;
 
 import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.KeyVisitor;
 import io.trimfan.transport.StreamPosition;
 
 /** The receiver of a root's subscription. Only the subscriber's thread calls it. */
@@ -20,4 +21,9 @@ public interface IndexListener {
      *     earlier than the previous batch's: after a failover, a batch may bring back older rows.
      */
     void onBatchEnd(long[] provenNanos, StreamPosition position);
+
+    /**
+     * Visits the current rows from {@code fromOrdinal} up to {@code toOrdinal}, each as the latest entry of its ordinal gave it. It may omit any.
+     */
+    void visitKeys(int fromOrdinal, int toOrdinal, KeyVisitor visitor);
 }

@@ -6,6 +6,7 @@ import io.trimfan.resident.ConvertedRows;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.stream.subscriber.StreamConsumer;
+import io.trimfan.stream.subscriber.Subscriber;
 import io.trimfan.stream.subscriber.SubscriberState;
 import io.trimfan.stream.wire.BlockHeader;
 import io.trimfan.stream.wire.EntryReader;
@@ -30,9 +31,6 @@ final class RowConsumer implements StreamConsumer {
     /** A publisher that has sent this many batches since a repair has closed every batch that it had begun during the repair. */
     private static final int CONFIRMATION_BATCH_COUNT = 16;
 
-    /** Keeps 0.7 GB/s flowing over a round trip of 10 ms. On a leaf that serves, so many queued bytes would delay frames. */
-    private static final int IDLE_LOAD_WINDOW_BYTES = 6 << 20;
-
     /** The part of a table that can get its batches from a relay. */
     interface RelayParticipant {
         @Nullable
@@ -53,6 +51,7 @@ final class RowConsumer implements StreamConsumer {
     private int connectionBatchCount;
     private boolean isTruncationUnconfirmed;
     private boolean closed;
+    private boolean hasLoaded;
     private boolean hasEndedBatch;
     private boolean isCaughtUp;
     private Consumer<Progress> progressListener = _ -> {};
@@ -74,6 +73,11 @@ final class RowConsumer implements StreamConsumer {
 
     SubscriberState getState() {
         return state;
+    }
+
+    /** Whether its first pass is in progress. A pass that replaces a loaded table is a backlog, which the allowance limits. */
+    boolean isLoading() {
+        return !hasLoaded && state.getPosition().baseBatch() == 0;
     }
 
     /** Whether it has dropped ordinals that a publisher may still have. */
@@ -195,17 +199,15 @@ final class RowConsumer implements StreamConsumer {
     @Override
     public long getAcknowledgementDelayNanos() {
         Position position = state.getPosition();
-        return position.baseBatch() == 0
+        return isLoading()
                 ? listener.computeLoadDelayNanos((double) position.nextOrdinal() / Math.max(1, ordinalCount))
                 : 0;
     }
 
     @Override
     public int getExtraWindowBytes() {
-        boolean isIdleLoad = state.getPosition().baseBatch() == 0
-                && listener instanceof RelayListener table
-                && !table.isLeafServing();
-        return isIdleLoad ? IDLE_LOAD_WINDOW_BYTES : 0;
+        boolean isIdleLoad = isLoading() && listener instanceof RelayListener table && !table.isLeafServing();
+        return isIdleLoad ? Subscriber.IDLE_LOAD_WINDOW_BYTES : 0;
     }
 
     @Override
@@ -217,6 +219,7 @@ final class RowConsumer implements StreamConsumer {
         }
         progressListener.accept(progress);
         if (progress.caughtUp()) {
+            hasLoaded = true;
             if (++connectionBatchCount == CONFIRMATION_BATCH_COUNT) {
                 confirmTruncation(progress.position().baseBatch());
             }

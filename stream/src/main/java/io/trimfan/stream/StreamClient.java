@@ -80,6 +80,7 @@ public final class StreamClient implements RowStream {
     @Override
     public Subscription subscribeIndex(IndexListener listener) {
         IndexConsumer consumer = new IndexConsumer(listener);
+        directory.setKeyExporter(consumer::exportKeys);
         return new OpenSubscription(consumer, consumer::close, null);
     }
 

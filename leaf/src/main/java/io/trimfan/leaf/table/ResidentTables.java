@@ -272,7 +272,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         if (size < MIN_RESERVED_BYTES) {
             return 0;
         }
-        return tables.stream().anyMatch(StreamedTable::isLoading) ? memory.getReservedBytes() : size;
+        return tables.stream().allMatch(StreamedTable::isLoaded) ? size : memory.getReservedBytes();
     }
 
     private void updateTables() {

@@ -17,6 +17,7 @@ import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.registry.RegistryClient;
 import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.KeyVisitor;
 import io.trimfan.resident.RowBlock;
 import io.trimfan.resident.RowCopies;
 import io.trimfan.store.BulkWriter;
@@ -296,6 +297,9 @@ public final class PublisherMeasurement implements Callable<Integer> {
 
         @Override
         public void onOrdinalCount(int ordinalCount) {}
+
+        @Override
+        public void visitKeys(int fromOrdinal, int toOrdinal, KeyVisitor visitor) {}
 
         @Override
         public void onEntries(IndexBlock block, int lastBatch) {

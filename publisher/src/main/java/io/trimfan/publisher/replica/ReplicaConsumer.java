@@ -7,11 +7,13 @@ import io.trimfan.publisher.table.RowState;
 import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.subscriber.StreamConsumer;
+import io.trimfan.stream.subscriber.Subscriber;
 import io.trimfan.stream.subscriber.SubscriberState;
 import io.trimfan.stream.wire.EntryReader;
 import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.ShapeCodec;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
@@ -32,6 +34,7 @@ public final class ReplicaConsumer implements StreamConsumer {
     private final TableLimits limits;
     private final int shardCount;
     private final Runnable changeListener;
+    private final Runnable blockListener;
     private final Consumer<RuntimeException> failureHandler;
     private final ShapeCodec.Decoder shapes = new ShapeCodec.Decoder();
     private final LongSupplier clock;
@@ -40,13 +43,16 @@ public final class ReplicaConsumer implements StreamConsumer {
     /** Whether it only repairs a fork. It then serves again at the first whole batch, so that its subscribers do not move. */
     private boolean hasHadTable;
 
-    /** {@code changeListener} runs after the table's history, batch or proofs have changed. */
+    private boolean hasAdvanced;
+
+    /** {@code changeListener} runs after the table's history, batch or proofs have changed, and {@code blockListener} after any other block. */
     public ReplicaConsumer(
             PublishedRowTable table,
             TableLimits limits,
             int shardCount,
             LongSupplier clock,
             Runnable changeListener,
+            Runnable blockListener,
             Consumer<RuntimeException> failureHandler) {
         this.table = table;
         this.limits = limits;
@@ -54,12 +60,35 @@ public final class ReplicaConsumer implements StreamConsumer {
         this.clock = clock;
         backlogNanos = clock.getAsLong();
         this.changeListener = changeListener;
+        this.blockListener = blockListener;
         this.failureHandler = failureHandler;
     }
 
     /** Whether a backlog is arriving. Old proofs are then no fault of the active publisher. */
     public boolean isCatchingUp() {
         return clock.getAsLong() - backlogNanos < 2 * MAX_DELAY_NANOS;
+    }
+
+    /** Returns whether a block has arrived since the previous call. */
+    public boolean takeAdvance() {
+        boolean result = hasAdvanced;
+        hasAdvanced = false;
+        return result;
+    }
+
+    @Override
+    public boolean acceptsSource(PublisherStatus status) {
+        return status.ready() || (isLoading() && status.history().hasEpoch());
+    }
+
+    @Override
+    public int getExtraWindowBytes() {
+        return isLoading() ? Subscriber.IDLE_LOAD_WINDOW_BYTES : 0;
+    }
+
+    /** Whether the table has had no whole batch of its present history with proofs. */
+    public boolean isLoading() {
+        return !hasHadTable && table.getProvenNanos() == null;
     }
 
     @Override
@@ -80,7 +109,9 @@ public final class ReplicaConsumer implements StreamConsumer {
         hasHadTable &= table.getBatch() > 0;
         changeListener.run();
         return replication.createRequest(
-                SubscriptionRequest.Content.REPLICA, SubscriptionRequest.NO_FEATURES, RowStream.UNLIMITED_BYTES);
+                isLoading() ? SubscriptionRequest.Content.REPLICA_LOAD : SubscriptionRequest.Content.REPLICA,
+                SubscriptionRequest.NO_FEATURES,
+                RowStream.UNLIMITED_BYTES);
     }
 
     @Override
@@ -106,9 +137,8 @@ public final class ReplicaConsumer implements StreamConsumer {
                 table.setProvenNanos(convertProofs(progress.provenNanos()));
             }
         });
-        if (progress.endsBatch()) {
-            changeListener.run();
-        }
+        hasAdvanced = true;
+        (progress.endsBatch() ? changeListener : blockListener).run();
     }
 
     @Override

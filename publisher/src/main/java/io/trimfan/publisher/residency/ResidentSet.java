@@ -66,11 +66,12 @@ public final class ResidentSet implements ReportListener {
     private double admissionBudget;
     private boolean partial;
     private boolean shrinking;
-    private String limitCause = "";
+    private String limitCause;
 
     public ResidentSet(PublishedRowTable table, TableLimits limits, long seed, MeterRegistry meterRegistry) {
         this.table = table;
         this.limits = limits;
+        limitCause = describeOwnMemory();
         popularity = new Popularity(seed);
         residentSamples = meterRegistry.counter("trimfan.publisher.sampled.ids", "resident", "true");
         otherSamples = meterRegistry.counter("trimfan.publisher.sampled.ids", "resident", "false");
@@ -147,10 +148,7 @@ public final class ResidentSet implements ReportListener {
 
     public void setPartial(boolean isPartial) {
         if (isPartial && !partial) {
-            logger.warn(
-                    "The candidates do not fit {}, so only the {} most requested are resident",
-                    limitCause,
-                    TableLimits.computeRowLimit(getOrdinalLimit()));
+            logger.warn("The candidates do not fit {}, so only the most requested are resident", limitCause);
         } else if (partial && !isPartial) {
             logger.info("All candidates are resident again");
         }
@@ -184,13 +182,17 @@ public final class ResidentSet implements ReportListener {
         }
         if (getOrdinalLimit() != previousLimit) {
             limitCause = ownLimit.getLimit() < leafLimit.getLimit() || report.isEmpty()
-                    ? "the publisher's %d MiB".formatted(limits.maxBytes() >> 20)
+                    ? describeOwnMemory()
                     : "the %d MiB of leaf %s"
                             .formatted(
                                     report.get().capacity().memoryBytes() >> 20,
                                     report.get().nodeId());
             logger.info("Up to {} rows fit {}", TableLimits.computeRowLimit(getOrdinalLimit()), limitCause);
         }
+    }
+
+    private String describeOwnMemory() {
+        return "the publisher's %d MiB".formatted(limits.maxBytes() >> 20);
     }
 
     private void applySamples() {

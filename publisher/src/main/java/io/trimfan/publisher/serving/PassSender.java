@@ -88,7 +88,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
             case INDEX -> new IndexEncoder(table, this);
             case ROWS ->
                 new TableEncoder(table, request.features(), (kind, content) -> rowSink.sendFrame(kind, content));
-            case REPLICA -> new ReplicaEncoder(table, this);
+            case REPLICA, REPLICA_LOAD -> new ReplicaEncoder(table, this);
         };
     }
 
@@ -151,11 +151,16 @@ final class PassSender implements FrameSink, SubscriptionSender {
         lock.lock();
         try {
             long[] provenNanos = table.getProvenNanos();
-            if (provenNanos == null
+            boolean canServeLoad = request.content() == Content.REPLICA_LOAD
+                    && table.getReplication().getForkedOrdinals().isEmpty();
+            if ((provenNanos == null && !canServeLoad)
                     || table.getReplication().getHistory().selectLatest().id() != request.epochId()) {
                 closed = true;
                 link.close();
                 return false;
+            }
+            if (provenNanos == null) {
+                return trySendLoadedBlock();
             }
             // A subscriber that comes from another publisher may be ahead.
             if (table.getBatch() < position.passBatch()) {
@@ -174,7 +179,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
                 isRepairing = !forkedOrdinals.isEmpty();
             }
             if (!tryRedirect()) {
-                sendBlock();
+                sendBlock(BatchIndex.NONE);
             }
             return true;
         } catch (RuntimeException e) {
@@ -184,6 +189,20 @@ final class PassSender implements FrameSink, SubscriptionSender {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Serves a standby from a table that is still loading, behind that table's own position and without proofs. */
+    private boolean trySendLoadedBlock() {
+        Position own = table.getReplication().getPosition();
+        Position pass = position.continuePass(own);
+        int endOrdinal = own.findEndOrdinal(pass.passBatch());
+        if (pass.isBetweenPasses() || pass.nextOrdinal() >= endOrdinal) {
+            return false;
+        }
+        position = pass;
+        passProofs = null;
+        sendBlock(endOrdinal);
+        return true;
     }
 
     /** Hands a heavy stream over to a relay, unless the subscriber needs a repair, or is about to spend its allowance. */
@@ -206,11 +225,14 @@ final class PassSender implements FrameSink, SubscriptionSender {
         return address != null;
     }
 
-    private void sendBlock() {
+    private void sendBlock(int endOrdinal) {
         // The subscriber may lack the source of a copy during a repair, or if a relay gave it later rows than this
         // table has.
         boolean mayLackSources = isRepairing || table.getBatch() < request.lastBatch();
-        int knownBatch = mayLackSources && request.content() == Content.ROWS ? 0 : position.baseBatch();
+        // A recovered ordinal gets its row during the load, but with a batch of before the load.
+        boolean mayLackRows = request.content() == Content.REPLICA_LOAD && !hasEndedBatch;
+        int knownBatch =
+                mayLackRows || (mayLackSources && request.content() == Content.ROWS) ? 0 : position.baseBatch();
         long maxBytes = Math.min(MAX_BLOCK_BYTES, byteLimit - blockBytes);
         // No source of a copy in the latest batch has been reused yet, so its blocks suit every table at that position.
         boolean isShared = request.content() == Content.ROWS
@@ -221,8 +243,8 @@ final class PassSender implements FrameSink, SubscriptionSender {
                 && maxBytes == MAX_BLOCK_BYTES;
         int ordinal = isShared
                 ? sharedBlocks.sendBlock(
-                        request.epochId(), position, this, sink -> encodeBlock(knownBatch, maxBytes, sink))
-                : encodeBlock(knownBatch, maxBytes, this);
+                        request.epochId(), position, this, sink -> encodeBlock(knownBatch, maxBytes, endOrdinal, sink))
+                : encodeBlock(knownBatch, maxBytes, endOrdinal, this);
         Progress progress;
         if (ordinal == BatchIndex.NONE) {
             progress = endPass();
@@ -235,12 +257,12 @@ final class PassSender implements FrameSink, SubscriptionSender {
     }
 
     /** Returns the ordinal that follows the block. {@code sink} gets a table's frames. */
-    private int encodeBlock(int knownBatch, long maxBytes, FrameSink sink) {
+    private int encodeBlock(int knownBatch, long maxBytes, int endOrdinal, FrameSink sink) {
         rowSink = sink;
         encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
         int ordinal = findNextOrdinal(position.nextOrdinal());
         for (int count = 0;
-                ordinal != BatchIndex.NONE && count < settings.maxBlockOrdinalCount() && encoder.getSize() < maxBytes;
+                ordinal < endOrdinal && count < settings.maxBlockOrdinalCount() && encoder.getSize() < maxBytes;
                 count++) {
             encoder.addOrdinal(ordinal, forkedOrdinals.get(ordinal));
             if (isRepairing) {
@@ -249,7 +271,7 @@ final class PassSender implements FrameSink, SubscriptionSender {
             ordinal = findNextOrdinal(ordinal + 1);
         }
         encoder.sendBlock();
-        return ordinal;
+        return Math.min(ordinal, endOrdinal);
     }
 
     /** A pass that another connection began has no proofs here, and may have skipped forked ordinals, so another one follows. */

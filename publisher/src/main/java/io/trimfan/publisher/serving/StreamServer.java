@@ -8,15 +8,19 @@ import io.trimfan.node.Credentials;
 import io.trimfan.publisher.table.PublishedRowTable;
 import io.trimfan.stream.serving.SessionServer;
 import io.trimfan.stream.serving.SubscriptionSender;
+import io.trimfan.stream.wire.IndexKeys;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.ReportListener;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.transport.Link;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a table to subscribers, each on the thread of its link. Thread-safe. */
@@ -26,6 +30,8 @@ public final class StreamServer extends SessionServer {
     private final MeterRegistry meterRegistry;
     private final AtomicInteger subscriptionCount = new AtomicInteger();
     private final ReportListener reportListener;
+    private final BiConsumer<IndexKeys.Source, IndexKeys> keyListener;
+    private final Map<Link, PassSender> replicaLoadByLink = Collections.synchronizedMap(new LinkedHashMap<>());
     private final LoadTracker tracker = new LoadTracker();
     private final RelayAssigner relays = new RelayAssigner();
 
@@ -39,13 +45,25 @@ public final class StreamServer extends SessionServer {
             SenderSettings settings,
             PublisherStatus status,
             ReportListener reportListener,
+            BiConsumer<IndexKeys.Source, IndexKeys> keyListener,
             MeterRegistry meterRegistry) {
         super(credentials, status);
         this.settings = settings;
         this.table = table;
         this.reportListener = reportListener;
+        this.keyListener = keyListener;
         this.meterRegistry = meterRegistry;
         meterRegistry.gauge("trimfan.publisher.subscriptions", subscriptionCount);
+    }
+
+    /** Wakes the standbys that copy the table while it is still arriving. */
+    public void notifyReplicaLoads() {
+        replicaLoadByLink.forEach((link, sender) -> link.getScheduler().execute(sender::sendBlocks));
+    }
+
+    @Override
+    protected void handleKeys(IndexKeys.Source source, IndexKeys keys) {
+        keyListener.accept(source, keys);
     }
 
     @Override
@@ -60,7 +78,7 @@ public final class StreamServer extends SessionServer {
                 "trimfan.publisher.sent.bytes",
                 "content",
                 request.content().name().toLowerCase(Locale.ROOT));
-        return new PassSender(
+        PassSender sender = new PassSender(
                 link,
                 table,
                 request,
@@ -70,7 +88,14 @@ public final class StreamServer extends SessionServer {
                         : addRelayMember(link, request, offer),
                 settings,
                 sentBytes,
-                subscriptionCount::decrementAndGet);
+                () -> {
+                    subscriptionCount.decrementAndGet();
+                    replicaLoadByLink.remove(link);
+                });
+        if (request.content() == SubscriptionRequest.Content.REPLICA_LOAD) {
+            replicaLoadByLink.put(link, sender);
+        }
+        return sender;
     }
 
     @Override

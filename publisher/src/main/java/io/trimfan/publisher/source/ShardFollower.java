@@ -178,7 +178,9 @@ final class ShardFollower {
         fetchById.clear();
         int shardCount = context.store().getShardCount();
         for (int ordinal = 0; ordinal < table.getOrdinalCount(); ordinal++) {
-            if (table.getState(ordinal) == RowState.CURRENT
+            RowState state = table.getState(ordinal);
+            // A first load also waits for the entities that an earlier publisher has only listed.
+            if ((provenNanos == null ? state.isMapped() : state == RowState.CURRENT)
                     && StoreFeed.computeShard(table.getId(ordinal), shardCount) == shard) {
                 unverifiedOrdinals.set(ordinal);
             }

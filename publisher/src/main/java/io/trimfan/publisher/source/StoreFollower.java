@@ -41,13 +41,22 @@ public final class StoreFollower {
     private Scheduler.@Nullable ScheduledTask batchTimeout;
     private int nextExpiryOrdinal;
 
-    /** Begins an epoch with whatever the table has. The caller is inside {@link PublishedRowTable#applyChange}. */
-    public StoreFollower(SourceContext context, int epochNumber, long epochId) {
+    /**
+     * Begins an epoch with whatever the table has. The caller is inside {@link PublishedRowTable#applyChange}.
+     *
+     * @param isRecovered whether the table has only the keys of an {@link OrdinalRecovery}
+     */
+    public StoreFollower(SourceContext context, int epochNumber, long epochId, boolean isRecovered) {
         this.context = context;
         table = context.table();
         int firstBatch = Math.max(table.getBatch(), table.getStateBatches().findLastBatch()) + 1;
         BitSet partialOrdinals = startEpoch(new EpochHistory.Epoch(epochNumber, epochId, table.getBatch()), firstBatch);
-        editor = new TableEditor(table, context.limits(), context.residentSet(), firstBatch);
+        for (int ordinal = 0; isRecovered && ordinal < table.getOrdinalCount(); ordinal++) {
+            // Every root gets every entry again, so no index depends on what another root has supplied.
+            table.getReplication().recordEntry(ordinal, firstBatch);
+        }
+        editor = new TableEditor(
+                table, context.limits(), context.residentSet(), firstBatch, isRecovered ? table.getBatch() : 0);
         shards = IntStream.range(0, context.store().getShardCount())
                 .mapToObj(shard -> new ShardFollower(shard, context, editor, this::closeFetchedBatch))
                 .toList();

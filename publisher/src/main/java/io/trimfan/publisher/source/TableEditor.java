@@ -32,6 +32,7 @@ final class TableEditor {
     private final PublishedRowTable table;
     private final TableLimits limits;
     private final ResidentSet set;
+    private final int recoveredBatch;
     private final OrdinalQueue emptyOrdinals = new OrdinalQueue();
 
     /** Oldest first. */
@@ -51,7 +52,9 @@ final class TableEditor {
 
     private boolean acceptsNewEntities;
 
-    TableEditor(PublishedRowTable table, TableLimits limits, ResidentSet set, int firstBatch) {
+    /** {@code recoveredBatch} is the batch of the keys that an {@link OrdinalRecovery} has just put into the table, or else 0. */
+    TableEditor(PublishedRowTable table, TableLimits limits, ResidentSet set, int firstBatch, int recoveredBatch) {
+        this.recoveredBatch = recoveredBatch;
         this.table = table;
         this.limits = limits;
         this.set = set;
@@ -227,7 +230,9 @@ final class TableEditor {
                 table.internShape(row.getLayouts()),
                 row.getByteSize(),
                 hasRow ? previous : NO_ORDINAL,
-                openBatch);
+                keepsOrdinal && isRecoveredRow(ordinal, row)
+                        ? table.getContentBatches().getBatch(ordinal)
+                        : openBatch);
         row.copyTo(table.getBytes(ordinal), table.getOffset(ordinal));
         table.setExpiryNanos(ordinal, minExpiryNanos);
         table.setState(ordinal, RowState.CURRENT, openBatch);
@@ -241,6 +246,13 @@ final class TableEditor {
             table.setState(ordinal, hasRow ? RowState.SUPERSEDED : RowState.EMPTY, openBatch);
             enqueueOrdinal(ordinal);
         }
+    }
+
+    /** Whether the leaves have {@code row} at {@code ordinal}. One that has loaded since the table became ready would lack it. */
+    private boolean isRecoveredRow(int ordinal, Row row) {
+        return table.getProvenNanos() == null
+                && table.getContentBatches().getBatch(ordinal) <= recoveredBatch
+                && table.getRevision(ordinal) == row.getRevision();
     }
 
     private void collectFreeOrdinals() {

@@ -191,6 +191,13 @@ public final class PublishedRowTable {
         }
     }
 
+    /** Makes the ordinal stale and without a row, and notes that the leaves have had {@code revision} there since {@code batch}. */
+    public void recoverKey(int ordinal, long id, long revision, int batch) {
+        clearContent(ordinal, id, batch);
+        entries.getChunk(ordinal).revisions[getIndex(ordinal)] = revision;
+        setState(ordinal, RowState.STALE, batch);
+    }
+
     /** Gives the ordinal a row of {@code size} bytes, which the caller then writes. {@link #setState} must follow. */
     public void allocateContent(
             int ordinal, long id, long revision, RowShape shape, int size, int sourceOrdinal, int batch) {

@@ -8,6 +8,7 @@ import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.KeyVisitor;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowShape;
 import java.util.BitSet;
@@ -135,6 +136,16 @@ public final class ResidentIndex {
             return readRows(ids, ordinals, signatures, nowNanos);
         } finally {
             lock.readLock().unlock();
+        }
+    }
+
+    /** Visits the current rows from {@code fromOrdinal} up to {@code toOrdinal}. Only the thread that passes on the stream may call it. */
+    public void visitKeys(int fromOrdinal, int toOrdinal, KeyVisitor visitor) {
+        for (int ordinal = fromOrdinal; ordinal < Math.min(toOrdinal, ordinalCount); ordinal++) {
+            long id = entries.getId(ordinal);
+            if (ordinalById.findOrdinal(id) == ordinal) {
+                visitor.visitKey(ordinal, id, entries.getRevision(ordinal));
+            }
         }
     }
 

@@ -2,17 +2,22 @@ package io.trimfan.root.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.trimfan.resident.IndexBlock;
+import io.trimfan.resident.KeyVisitor;
 import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.stream.IndexListener;
 import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.StreamPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,6 +105,22 @@ public final class IndexUpdater implements IndexListener {
         if (delayedBatches.size() == 1) {
             applyDueBatches();
         }
+    }
+
+    /** Omits the ordinals whose latest entries the index lacks yet. */
+    @Override
+    public void visitKeys(int fromOrdinal, int toOrdinal, KeyVisitor visitor) {
+        Set<Integer> waitingOrdinals = Stream.concat(
+                        delayedBatches.stream().flatMap(batch -> batch.blocks.stream()), pendingBlocks.stream())
+                .flatMapToInt(entries -> Arrays.stream(entries.block.ordinals()))
+                .filter(ordinal -> ordinal >= fromOrdinal && ordinal < toOrdinal)
+                .boxed()
+                .collect(toSet());
+        index.visitKeys(fromOrdinal, toOrdinal, (ordinal, id, revision) -> {
+            if (!waitingOrdinals.contains(ordinal)) {
+                visitor.visitKey(ordinal, id, revision);
+            }
+        });
     }
 
     private void applyDueBatches() {

@@ -12,6 +12,7 @@ import io.trimfan.transport.ManualScheduler;
 import io.trimfan.transport.Message.TableStatus;
 import io.trimfan.transport.StreamPosition;
 import io.trimfan.transport.TablePosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +59,18 @@ class IndexUpdaterTest {
         endBatch(900);
 
         assertThat(getRevisionAt(2400 + batchMillis)).isEqualTo(NOT_RESIDENT);
+    }
+
+    @Test
+    void keysOmitSupersededRowsAndOrdinalsWithAWaitingEntry() {
+        assertThat(listKeyRevisions()).containsExactly(1L);
+        scheduler.advanceToMillis(1600);
+        assertThat(listKeyRevisions()).containsExactly(2L);
+
+        updater.onEntries(createBlock(2), 1);
+        assertThat(listKeyRevisions()).isEmpty();
+        endBatch(1500);
+        assertThat(listKeyRevisions()).isEmpty();
     }
 
     @Test
@@ -127,6 +140,12 @@ class IndexUpdaterTest {
     private void reportLeafBatch(int batch, boolean isPaused) {
         TablePosition table = new TablePosition(createPosition(batch), 0, batch);
         batches.recordTableStatus("leaf", new TableStatus(Set.of(), List.of(table), isPaused), scheduler.getNanoTime());
+    }
+
+    private List<Long> listKeyRevisions() {
+        List<Long> revisions = new ArrayList<>();
+        updater.visitKeys(0, 10, (_, _, revision) -> revisions.add(revision));
+        return revisions;
     }
 
     private static StreamPosition createPosition(int batch) {

@@ -122,12 +122,9 @@ final class RelaySender implements SubscriptionSender {
     private boolean trySendChanges(RelayedTable table) {
         Position own = table.getState().getPosition();
         int baseBatch = position.baseBatch();
-        int passBatch = !position.isBetweenPasses()
-                ? position.passBatch()
-                : own.baseBatch() > baseBatch ? own.baseBatch() : own.passBatch();
+        int passBatch = (position.isBetweenPasses() ? position.continuePass(own) : position).passBatch();
         int fromOrdinal = position.isBetweenPasses() ? 0 : position.nextOrdinal();
-        boolean isWhole = own.baseBatch() >= passBatch;
-        int endOrdinal = isWhole ? BatchIndex.NONE : own.passBatch() >= passBatch ? own.nextOrdinal() : 0;
+        int endOrdinal = own.findEndOrdinal(passBatch);
         if (!table.hasEndedBatch()
                 || passBatch <= baseBatch
                 || fromOrdinal >= endOrdinal

@@ -2,6 +2,7 @@ package io.trimfan.stream.serving;
 
 import io.trimfan.node.Credentials;
 import io.trimfan.stream.wire.Handshake;
+import io.trimfan.stream.wire.IndexKeys;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.RelayOffer;
@@ -36,6 +37,10 @@ public abstract class SessionServer {
 
     protected ReportListener getReportListener() {
         throw new ProtocolException("only a publisher accepts reports about the resident set");
+    }
+
+    protected void handleKeys(IndexKeys.Source source, IndexKeys keys) {
+        throw new ProtocolException("only a publisher accepts the keys of an index");
     }
 
     /** The next {@link #publishChange} sends it. */

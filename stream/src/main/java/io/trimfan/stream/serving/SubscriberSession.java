@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
+import io.trimfan.stream.wire.IndexKeys;
 import io.trimfan.stream.wire.LeafCapacity;
 import io.trimfan.stream.wire.LoadReport;
 import io.trimfan.stream.wire.PublisherStatus;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One accepted connection. It has at most one subscription. Only the link's thread uses it, apart from {@link #notifyChange}. */
-final class SubscriberSession implements LinkListener {
+/** One accepted connection. It has at most one subscription. Only the link's thread uses it, apart from {@link #notifyChange} and the {@link IndexKeys.Source}. */
+final class SubscriberSession implements LinkListener, IndexKeys.Source {
     private static final Logger logger = LoggerFactory.getLogger(SubscriberSession.class);
 
     /** A connection is closed after one to two such intervals without a frame. */
@@ -41,7 +42,7 @@ final class SubscriberSession implements LinkListener {
     private @Nullable SubscriptionSender sender;
     private @Nullable RelayOffer relayOffer;
     private boolean hasReceivedFrame;
-    private boolean closed;
+    private volatile boolean closed;
 
     SubscriberSession(SessionServer server) {
         this.server = server;
@@ -57,6 +58,20 @@ final class SubscriberSession implements LinkListener {
                 }
             }
         });
+    }
+
+    @Override
+    public void requestKeys(int fromOrdinal) {
+        getLink().getScheduler().execute(() -> {
+            if (!closed) {
+                frame.writeVarint(fromOrdinal).sendFrame(getLink(), FrameKind.KEY_REQUEST);
+            }
+        });
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
     }
 
     @Override
@@ -84,6 +99,8 @@ final class SubscriberSession implements LinkListener {
             server.getReportListener().onCapacity(nodeId, reader.readJson(LeafCapacity.class));
         } else if (kind == FrameKind.REQUEST_SAMPLE) {
             server.getReportListener().onSample(nodeId, RequestSample.readFrom(reader));
+        } else if (kind == FrameKind.INDEX_KEYS) {
+            server.handleKeys(this, IndexKeys.readFrom(reader));
         } else if (kind == FrameKind.RELAY_OFFER && sender == null) {
             relayOffer = reader.readJson(RelayOffer.class);
         } else if (kind == FrameKind.SUBSCRIBE && sender == null) {

@@ -1,17 +1,22 @@
 package io.trimfan.stream.subscriber;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.trimfan.node.Credentials;
+import io.trimfan.stream.wire.BlockHeader;
 import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Handshake;
+import io.trimfan.stream.wire.IndexKeys;
 import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.ResidentSetStatus;
+import io.trimfan.stream.wire.WireReader;
 import io.trimfan.stream.wire.WireWriter;
 import io.trimfan.transport.Connector;
+import io.trimfan.transport.ProtocolException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,12 +51,20 @@ public final class PublisherDirectory {
     /** After a takeover, only the active publisher has the new epoch at first. Subscribers wait this long for the standbys. */
     private static final int MAX_STANDBY_WAIT_TICK_COUNT = 40;
 
+    /** A root's index, as the source of a publisher's ordinals. */
+    public interface KeyExporter {
+        /** Returns null if there is no index. */
+        @Nullable
+        IndexKeys exportKeys(int fromOrdinal, int toOrdinal);
+    }
+
     private final Connector connector;
     private final Handshake handshake;
     private final String nodeId;
     private final boolean isPublisher;
     private final Runnable changeListener;
     private final Map<String, Entry> entryByAddress = new LinkedHashMap<>();
+    private KeyExporter keyExporter = (_, _) -> null;
     private String clusterId = "";
     private int standbyWaitTickCount;
     private List<String> listedAddresses = List.of();
@@ -71,6 +84,10 @@ public final class PublisherDirectory {
         addresses.forEach(address -> entryByAddress.computeIfAbsent(address, Entry::new));
     }
 
+    public void setKeyExporter(KeyExporter exporter) {
+        keyExporter = exporter;
+    }
+
     public void setClusterId(String newClusterId) {
         clusterId = newClusterId;
     }
@@ -86,6 +103,13 @@ public final class PublisherDirectory {
                 .map(entry -> entry.status)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** Returns the statuses of the reachable publishers, in the order in which their addresses were learned. */
+    public Map<String, PublisherStatus> copyReachableStatuses() {
+        return entryByAddress.values().stream()
+                .filter(entry -> entry.status != null)
+                .collect(toImmutableMap(entry -> entry.address, Entry::getStatus));
     }
 
     /** Returns each known address with its status, which is empty while the publisher is unreachable. */
@@ -278,7 +302,28 @@ public final class PublisherDirectory {
             }
             status = newStatus;
             lastFailure = null;
+            if (!newStatus.ready()) {
+                sendKeys(0, 0);
+            }
             changeListener.run();
+        }
+
+        @Override
+        public void onFrame(FrameKind kind, WireReader reader, int frameLength) {
+            if (kind != FrameKind.KEY_REQUEST) {
+                throw new ProtocolException("unexpected stream frame %s without a subscription", kind);
+            }
+            int fromOrdinal = reader.readIndex(BlockHeader.MAX_ORDINAL_COUNT);
+            sendKeys(fromOrdinal, fromOrdinal + IndexKeys.REQUEST_ORDINAL_COUNT);
+        }
+
+        private void sendKeys(int fromOrdinal, int toOrdinal) {
+            IndexKeys keys = keyExporter.exportKeys(fromOrdinal, toOrdinal);
+            if (keys != null && connection != null) {
+                WireWriter frame = new WireWriter();
+                keys.writeTo(frame);
+                connection.sendFrame(FrameKind.INDEX_KEYS, frame);
+            }
         }
 
         @Override

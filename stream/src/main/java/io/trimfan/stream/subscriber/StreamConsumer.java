@@ -3,6 +3,7 @@ package io.trimfan.stream.subscriber;
 import io.trimfan.stream.wire.EpochHistory;
 import io.trimfan.stream.wire.FrameKind;
 import io.trimfan.stream.wire.Progress;
+import io.trimfan.stream.wire.PublisherStatus;
 import io.trimfan.stream.wire.RelayOffer;
 import io.trimfan.stream.wire.SubscriptionRequest;
 import io.trimfan.stream.wire.WireReader;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes and applies one kind of subscription. */
 public interface StreamConsumer {
+    /** Whether it can continue at a publisher that has {@code status}. */
+    default boolean acceptsSource(PublisherStatus status) {
+        return status.ready();
+    }
+
     /** Begins a connection to a publisher that has {@code history}. */
     SubscriptionRequest startConnection(EpochHistory history);
 

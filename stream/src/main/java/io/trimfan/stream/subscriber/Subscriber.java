@@ -22,6 +22,9 @@ public final class Subscriber {
     /** A publisher's window must be larger. */
     public static final int ACKNOWLEDGEMENT_BYTES = 128 << 10;
 
+    /** Keeps 0.7 GB/s flowing over a round trip of 10 ms. On a node that serves, so many queued bytes would delay frames. */
+    public static final int IDLE_LOAD_WINDOW_BYTES = 6 << 20;
+
     private static final Logger logger = LoggerFactory.getLogger(Subscriber.class);
 
     /** Keeps the clock's offset recent, and the connection open while the publisher has no batch. */
@@ -102,7 +105,7 @@ public final class Subscriber {
             if (subscribed) {
                 return;
             }
-            if (!status.ready()) {
+            if (!consumer.acceptsSource(status)) {
                 connection.close();
                 onFailure("it is not ready");
                 return;

@@ -34,6 +34,10 @@ public record EpochHistory(List<Epoch> epochs) {
         epochs = List.copyOf(epochs);
     }
 
+    public boolean hasEpoch() {
+        return !epochs.isEmpty();
+    }
+
     public Epoch selectLatest() {
         return epochs.isEmpty() ? Epoch.NONE : epochs.getLast();
     }

@@ -52,7 +52,11 @@ public enum FrameKind {
     /** {@link RelayOffer}. */
     RELAY_OFFER(24),
     /** The address of the relay at which the subscription continues, as JSON. It is the subscription's last frame. */
-    REDIRECTION(25);
+    REDIRECTION(25),
+    /** The first ordinal whose key a publisher requests from a root. */
+    KEY_REQUEST(30),
+    /** {@link IndexKeys}: the answer, or a root's offer to a publisher that is not ready. */
+    INDEX_KEYS(31);
 
     private static final FrameKind[] KINDS = values();
 

@@ -22,6 +22,20 @@ public record Position(int baseBatch, int passBatch, int nextOrdinal) {
         return passBatch - baseBatch <= MAX_LIVE_BATCH_COUNT;
     }
 
+    /** Returns the pass that continues this position at a source that is itself at {@code source}. It is empty if that has nothing newer. */
+    public Position continuePass(Position source) {
+        if (isBetweenPasses()) {
+            int batch = source.baseBatch > baseBatch ? source.baseBatch : source.passBatch;
+            return new Position(baseBatch, Math.max(baseBatch, batch), 0);
+        }
+        return truncateAfter(Math.max(baseBatch, source.passBatch));
+    }
+
+    /** Returns the end of the ordinals that have every change up to {@code batch}, which is the maximum if all have. */
+    public int findEndOrdinal(int batch) {
+        return baseBatch >= batch ? Integer.MAX_VALUE : passBatch >= batch ? nextOrdinal : 0;
+    }
+
     /** Returns what remains true if the batches after {@code lastBatch} are void. */
     public Position truncateAfter(int lastBatch) {
         return lastBatch <= baseBatch

@@ -30,7 +30,9 @@ public record SubscriptionRequest(
         /** For a leaf's table. */
         ROWS,
         /** For another publisher. */
-        REPLICA
+        REPLICA,
+        /** For a publisher that has never had a whole table. Its source need not have one either. */
+        REPLICA_LOAD
     }
 
     public void writeTo(WireWriter writer) {

@@ -465,17 +465,19 @@ class ResidentScenarioTest {
         assertThat(fixture.runCompleteTraffic(5000)).allMatch(ResidentScenarioTest::fetchedNoValues);
     }
 
-    /** The new publishers assign other ordinals, and minutes of this traffic would not pay for the tables. */
+    /** Minutes of this traffic would not pay for the tables. */
     @Test
-    void largeTablesLoadAgainAfterAllPublishersHaveRestarted() {
+    void largeTablesOutliveARestartOfAllPublishers() {
         ResidentFixture large = new ResidentFixture(1, 20_000);
         large.startPublishers(
                 feature -> feature.name().equals("tag_ids") || feature.name().endsWith("_count"));
         large.requestsPerSecond = 10;
         ResidentFixture.PUBLISHERS.forEach(address -> large.killPublisher(address, 30_000));
+        large.streamedRows.clear();
         large.runCompleteTraffic(38_000);
 
         assertThat(large.runCompleteTraffic(2000)).allMatch(ResidentFixture::isResident);
+        assertThat(large.streamedRows).isEmpty();
     }
 
     @ParameterizedTest

@@ -1,0 +1,35 @@
+# Starting all publishers
+
+## Problem
+
+- After a restart of all publishers the ordinals were new, so every leaf loaded its tables again: 760 GB at full size, while plain frames needed the CPU. `publisher-faults.json` [failed on that](heavy-updates.md#loads-on-a-serving-leaf),
+  and promise 4 had an exception for it.
+- At [the full size](full-size.md), the active publisher read the store in 35 and 50 s. Six standbys then took 115 to 150 s more to copy 13 GB each through its link.
+
+## Recovering the ordinals
+
+| Source | Verdict |
+| --- | --- |
+| A file on the publisher's disk | Rejected on paper. A replaced machine has none, and a file that is a second old is as much work to reconcile as a root's index. |
+| Ordinals that follow from the IDs | An ordinal names one revision, so it depends on the history of the writes. |
+| A leaf's table | It would cover a restart of the roots too. But a leaf is never told that an ordinal was cleared. It could name an evicted row that a newer leaf lacks, and no pass would ever send that row. |
+| **A root's index** | Chosen. Its entries are exactly the rows that every leaf has at its batch. |
+
+A root offers its position to any publisher that is not ready. A publisher that takes over with an empty table requests the keys, about 20 bytes each, and continues that root's history. It then reads the store as in any first load.
+A row of the same revision keeps its old batch, so no pass sends it to a leaf. The usual repair of a fork covers leaves that were ahead of the root.
+
+Roots get every entry again. Sending only the difference would make one root's freshness depend on another's memory, to save 0.3 GB per root.
+
+Two cases needed care:
+
+- A row may keep its old batch only until the table is first ready. A leaf that loaded afterwards would never get it.
+- A standby that follows the load sees a row arrive with a batch that it has passed. So it gets the content with every entry until its first whole batch.
+
+Without any root's index, a table is replaced as a backlog, within the allowance. That deleted the leaf's second kind of load, its pace of 18 s, and the exception to promise 4.
+
+## The standbys' chain
+
+A table is valid up to its own position even while it loads, so a starting standby can serve the next one, as [a leaf does](table-distribution.md). The order is that of the instance IDs, which every status already has.
+The leaves' tracker was not reused: it chooses among hundreds of sources by their rates, and here there are six. So a slow standby delays those behind it, and only one that sends nothing is bypassed.
+
+Forwarding only whole batches would have needed no partial pass. But where a link is slower than the store, each pass is longer than the previous one, and the last is stored and forwarded at every hop.
