@@ -94,3 +94,8 @@ Over 11 minutes of samples, the dashboard's 55 queries took 4 s in all, the slow
 partition. Longer ranges were not measured.
 
 No Grafana package was available from Debian 12 or conda-forge, so the dashboard has not been rendered.
+
+## Spans are opt-in
+
+A late response could not be traced to the queue, the store, a leaf or the network. Every response therefore has a `server-timing` header, which needs no other program.
+Spans add the partitions and join the caller's trace, but need a collector, so they wait for `--otlp-endpoint`. Their CPU time at full size was not measured.

@@ -98,8 +98,8 @@ final class DriveCommand implements Callable<Integer> {
             description = "This driver's name in the report. Default: its index.")
     private @Nullable String name;
 
-    // Makes the requests depend on the seed alone. It is off because a starved driver makes its own requests late
-    // (journal/benchmark-on-hosts.md).
+    // Makes the requests depend on the seed alone. It is off because a starved driver makes its own requests late.
+    // Turn it on to repeat a run exactly on hosts without CPU steal. See journal/benchmark-on-hosts.md.
     @Option(names = "--equal-shares", description = "Do not move load away from drivers whose machines lose CPU time.")
     private boolean hasEqualShares;
 

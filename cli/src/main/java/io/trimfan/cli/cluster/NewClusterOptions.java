@@ -16,6 +16,9 @@ final class NewClusterOptions extends NodeFlagOptions {
     @Option(names = "--replicas", paramLabel = "N", description = "Leaves per partition. Default: 2.")
     private int replicaCount = 2;
 
+    // With models of unequal cost a pool completed 1.35 to 1.54 times the requests, and it replaces a dead leaf. It is
+    // off because processes that share cores gain no capacity from a move, and a fixed leaf's name gives its partition.
+    // Turn it on to rehearse a deployment that has a pool. See journal/leaf-pool.md.
     @Option(
             names = "--pool",
             description =

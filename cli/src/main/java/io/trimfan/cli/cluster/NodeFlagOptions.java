@@ -11,6 +11,8 @@ import picocli.CommandLine.Option;
 
 /** What {@code cluster start} and {@code bench} pass on to nodes. An argument group can inherit it but not mix it in. */
 public class NodeFlagOptions {
+    // Tokens authenticate calls, and TLS encrypts them for about 1 ms of CPU per megabyte. Both are off because these
+    // nodes listen only on loopback. Turn them on if other users share the machine. See journal/client-api.md.
     @Option(
             names = "--security",
             paramLabel = "none|tokens|tls",

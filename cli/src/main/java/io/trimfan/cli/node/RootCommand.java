@@ -55,6 +55,8 @@ public final class RootCommand implements Callable<Integer> {
             description = "The TCP algorithm of leaf and client connections on Linux, or 'system'. Default: reno.")
     private String congestionControl = "reno";
 
+    // Spans show which stage or leaf made a request late. It is off because it needs a collector, and the
+    // server-timing header has the stages. Turn it on to join callers' traces. See journal/status-page.md.
     @Option(
             names = "--otlp-endpoint",
             paramLabel = "URL",

@@ -70,9 +70,8 @@ public final class StoreCommand implements Callable<Integer> {
                     "The limit on the cache of rows, which is outside the heap. Default: a quarter of the memory, or less below 6 GiB.")
     private @Nullable Integer rowCacheMegabytes;
 
-    // Fault tests lower this, so that their small rows are in blob files. A higher one keeps large rows in the tables,
-    // which saves
-    // disk space and multiplies the disk's writes. See journal/users-on-disk.md.
+    // Fault tests lower this, so that their small rows are in blob files. A higher one keeps large rows in the
+    // tables, which saves disk space and multiplies the disk's writes. See journal/users-on-disk.md.
     @Option(names = "--min-blob-bytes", hidden = true)
     private int minBlobBytes = RowOptions.DEFAULT_MIN_BLOB_BYTES;
 
