@@ -241,10 +241,13 @@ public final class ModelManager {
                         tables.errors().get(model.getSignature().getId()));
     }
 
-    /** One plain partition makes requests fetch every row, so a version whose rows do not fit does not replace one whose rows do. */
+    /**
+     * One plain partition makes requests fetch every row, so a version whose rows do not fit does not replace one whose rows do. A canary
+     * by user that was offered without a publisher stays offered while its rows load.
+     */
     private boolean isServable(LoadedModel model) {
         return model.equals(activeModel)
-                || (hasSettledTables(model)
+                || ((hasSettledTables(model) || model.equals(state.findUserCanary()))
                         && !(hasTableError(model)
                                 && activeModel != null
                                 && !tables.getTables(activeModel.getSignature()).isEmpty()));

@@ -137,6 +137,21 @@ class ResidentVersionsTest {
     }
 
     @Test
+    void canaryByUserStaysOfferedWhenAPublisherReturns() {
+        startLoadedLeaf();
+        stream.connected = false;
+        deploy(deployment.startCanary(Canary.selectUsers("abcdefx", 50, Canary.Mode.USERS), CHANGE));
+        advanceMillis(6_000);
+        assertThat(models.getState().findUserCanary()).isNotNull();
+
+        stream.connected = true;
+        advanceMillis(1_000);
+
+        assertThat(models.getState().findUserCanary()).isNotNull();
+        assertThat(models.getState().loadedVersions()).containsExactly("abcdef", "abcdefx");
+    }
+
+    @Test
     void columnStopsWithItsLastVersionAndReturnsInANewTable() {
         startLoadedLeaf();
         deployLoadedVersion("bcdefx");
