@@ -291,6 +291,8 @@ public final class LeafServer implements AutoCloseable {
             LeafWarmUp.warmUpScoring(model, isResident);
             // Promotes the long-lived objects now, instead of in long young collections under traffic.
             collectGarbage();
+            // From now on they mostly compile the importer of each new version, which is not urgent.
+            BackgroundPriority.applyToCompilerThreads();
         }
     }
 
