@@ -75,6 +75,8 @@ public final class LeafServer implements AutoCloseable {
     private volatile @Nullable HostAndPort address;
     private volatile @Nullable LeafRecord publishedRecord;
     private volatile @Nullable RootWait rootWait;
+    // Only scheduler accesses this.
+    private long registrationNanos;
     // Only loaderThread accesses these.
     private boolean requestPathWarm;
     private boolean decoderWarm;
@@ -329,8 +331,11 @@ public final class LeafServer implements AutoCloseable {
                 error);
         if (!current.equals(publishedRecord)) {
             LeafRecord previous = publishedRecord;
+            if (previous == null || !previous.partition().equals(partition)) {
+                registrationNanos = System.nanoTime();
+            }
             if (model != null && (previous == null || previous.model() == null)) {
-                rootWait = new RootWait(roots, registry::listRootIds, RootWait.TIMEOUT);
+                rootWait = new RootWait(roots, registry::listRootIds, registrationNanos, RootWait.TIMEOUT);
             }
             logger.info("{}", current);
             registry.registerLeaf(current, node.zone());

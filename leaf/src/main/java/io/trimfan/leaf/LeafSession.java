@@ -114,7 +114,7 @@ public final class LeafSession implements MovableLinkListener {
                 getLink().send(ping);
             }
             case DesiredState desiredState -> models.updateDesiredState(desiredState);
-            case Message.Acknowledgement acknowledgement -> roots.addConnection(getLink(), acknowledgement);
+            case Message.Acknowledgement acknowledgement -> roots.recordAcknowledgement(getLink(), acknowledgement);
             case Message.CatalogRequest request -> relayCatalog(request);
             case UnionDefinition definition -> {
                 unionSignature = definition.signature();
@@ -188,6 +188,7 @@ public final class LeafSession implements MovableLinkListener {
         } else {
             getLink().send(new Welcome(protocolVersion, models.getIdentity()));
             getProgressReporter().addLink(getLink());
+            roots.addConnection(getLink());
             unsubscribe = models.addListener(() -> getLink().getScheduler().execute(this::announceState));
             announceState();
         }

@@ -20,6 +20,7 @@ public final class RootConnections {
     /** Lets the roots read a {@link PauseNotice}, and the leaf answer the frames that they sent before. */
     private static final Duration NOTICE_PERIOD = Duration.ofMillis(200);
 
+    private final Set<Link> links = ConcurrentHashMap.newKeySet();
     private final Map<Link, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
     private final Map<Thread, BusyPeriod> busyPeriods = new ConcurrentHashMap<>();
     private final Map<Thread, ProgressReporter> progressReporters = new ConcurrentHashMap<>();
@@ -39,12 +40,27 @@ public final class RootConnections {
         return progressReporters.computeIfAbsent(Thread.currentThread(), _ -> new ProgressReporter(scheduler));
     }
 
-    void addConnection(Link link, Acknowledgement acknowledgement) {
+    /** Call after the handshake. */
+    void addConnection(Link link) {
+        links.add(link);
+    }
+
+    void recordAcknowledgement(Link link, Acknowledgement acknowledgement) {
         acknowledgements.put(link, acknowledgement);
     }
 
     void removeConnection(Link link) {
+        links.remove(link);
         acknowledgements.remove(link);
+    }
+
+    /** Whether every root that has a connection has acknowledged on all its connections. */
+    boolean haveConnectedRootsAcknowledged() {
+        return acknowledgements.keySet().containsAll(links)
+                && findMissingRoots(acknowledgements.values().stream()
+                                .map(Acknowledgement::rootId)
+                                .toList())
+                        .isEmpty();
     }
 
     /** Returns those of {@code rootIds} that have not acknowledged on all their connections. */
@@ -61,19 +77,19 @@ public final class RootConnections {
 
     /** Runs {@code pause}, which stops all threads of the process, while the roots prefer other replicas. */
     synchronized void runPause(Runnable pause) {
-        Set<Link> links = Set.copyOf(acknowledgements.keySet());
-        sendNotice(links, true);
+        Set<Link> notifiedLinks = Set.copyOf(acknowledgements.keySet());
+        sendNotice(notifiedLinks, true);
         try {
-            if (!links.isEmpty()) {
+            if (!notifiedLinks.isEmpty()) {
                 Uninterruptibles.sleepUninterruptibly(NOTICE_PERIOD);
             }
             pause.run();
         } finally {
-            sendNotice(links, false);
+            sendNotice(notifiedLinks, false);
         }
     }
 
-    private static void sendNotice(Set<Link> links, boolean pausing) {
-        links.forEach(link -> link.getScheduler().execute(() -> link.send(new PauseNotice(pausing))));
+    private static void sendNotice(Set<Link> notifiedLinks, boolean pausing) {
+        notifiedLinks.forEach(link -> link.getScheduler().execute(() -> link.send(new PauseNotice(pausing))));
     }
 }

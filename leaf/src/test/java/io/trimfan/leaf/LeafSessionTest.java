@@ -140,7 +140,7 @@ class LeafSessionTest {
     void rootIsMissingUnlessAllItsConnectionsAreAcknowledged() {
         List<String> rootIds = List.of("r0", "r1");
         Message.Acknowledgement acknowledgement = new Message.Acknowledgement("r0", 2);
-        roots.addConnection(new FakeLink(scheduler), acknowledgement);
+        roots.recordAcknowledgement(new FakeLink(scheduler), acknowledgement);
         completeHandshake(Message.MAX_PROTOCOL_VERSION);
         assertThat(roots.findMissingRoots(rootIds)).containsOnly("r0", "r1");
 

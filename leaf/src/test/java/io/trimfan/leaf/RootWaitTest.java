@@ -46,12 +46,30 @@ class RootWaitTest {
                 () -> {
                     throw new TrimfanException(Code.UNAVAILABLE, "no quorum");
                 },
+                System.nanoTime(),
                 Duration.ofMillis(50));
 
         await().until(wait::isDone);
     }
 
+    @Test
+    void endsWithoutARootThatHasNotConnectedLongAfterTheRegistration() {
+        FakeLink link = new FakeLink(new ManualScheduler());
+        connections.addConnection(link);
+        RootWait wait = startWait(System.nanoTime() - LONG_TIMEOUT.toNanos());
+
+        connections.recordAcknowledgement(link, new Acknowledgement("r2", 2));
+        assertStillWaiting(wait);
+        connections.recordAcknowledgement(new FakeLink(new ManualScheduler()), new Acknowledgement("r2", 2));
+
+        await().until(wait::isDone);
+    }
+
     private RootWait startWaitForSecondRoot() {
+        return startWait(System.nanoTime());
+    }
+
+    private RootWait startWait(long registrationNanos) {
         addConnection("r0");
         RootWait wait = new RootWait(
                 connections,
@@ -59,13 +77,21 @@ class RootWaitTest {
                     pollCount.incrementAndGet();
                     return registeredIds;
                 },
+                registrationNanos,
                 LONG_TIMEOUT);
-        await().until(() -> pollCount.get() >= 2 || wait.isDone());
-        assertThat(wait.isDone()).isFalse();
+        assertStillWaiting(wait);
         return wait;
     }
 
+    private void assertStillWaiting(RootWait wait) {
+        int minPollCount = pollCount.get() + 2;
+        await().until(() -> pollCount.get() >= minPollCount || wait.isDone());
+        assertThat(wait.isDone()).isFalse();
+    }
+
     private void addConnection(String rootId) {
-        connections.addConnection(new FakeLink(new ManualScheduler()), new Acknowledgement(rootId, 1));
+        FakeLink link = new FakeLink(new ManualScheduler());
+        connections.addConnection(link);
+        connections.recordAcknowledgement(link, new Acknowledgement(rootId, 1));
     }
 }
