@@ -187,6 +187,9 @@ public final class LeafSession implements MovableLinkListener {
             refuseConnection("the address belongs to " + models.getIdentity());
         } else {
             getLink().send(new Welcome(protocolVersion, models.getIdentity()));
+            if (protocolVersion >= Message.COMPRESSION_PROTOCOL_VERSION) {
+                getLink().enableCompression();
+            }
             getProgressReporter().addLink(getLink());
             roots.addConnection(getLink());
             unsubscribe = models.addListener(() -> getLink().getScheduler().execute(this::announceState));

@@ -301,6 +301,14 @@ class LeafSessionTest {
         assertThat(otherLink.getMessages()).contains(new Message.Progress());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8})
+    void signaturesAreCompressedOnlyForARootThatReadsThem(int protocolVersion) {
+        completeHandshake(protocolVersion);
+
+        assertThat(link.isCompressionEnabled()).isEqualTo(protocolVersion == 8);
+    }
+
     @Test
     void onlyFrameThatArrivesSlowlyReportsProgress() {
         completeHandshake(Message.MAX_PROTOCOL_VERSION);

@@ -14,6 +14,9 @@ public interface Link {
     /** Whether the send queue is below its limit. */
     boolean isWritable();
 
+    /** Lets this end compress the signatures that it sends. The peer must speak {@link Message#COMPRESSION_PROTOCOL_VERSION}. */
+    default void enableCompression() {}
+
     /** Whether both ends are on one machine. */
     boolean isLocal();
 

@@ -28,6 +28,9 @@ public sealed interface Message {
     /** The first protocol version in which a reply can have several outputs. */
     int OUTPUTS_PROTOCOL_VERSION = 8;
 
+    /** The first protocol version in which a signature may be compressed. */
+    int COMPRESSION_PROTOCOL_VERSION = 8;
+
     /** The version ID of a request that any version may score. */
     int ANY_VERSION = 0;
 

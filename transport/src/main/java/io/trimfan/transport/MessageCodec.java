@@ -73,6 +73,11 @@ public final class MessageCodec {
 
     /** Returns a frame whose two buffers the caller must release. */
     public static Frame encode(Message message) {
+        return encode(message, /* compressesSignatures= */ false);
+    }
+
+    /** Only a peer of {@link Message#COMPRESSION_PROTOCOL_VERSION} or later reads compressed signatures. */
+    public static Frame encode(Message message, boolean compressesSignatures) {
         ByteBuf header = Frame.allocateHeader();
         if (message instanceof ScoreRequest request) {
             header.writeLongLE(request.requestId());
@@ -92,23 +97,26 @@ public final class MessageCodec {
                     frame.payload().retainView());
         }
         ByteBuf body = Payload.allocateBuffer(INITIAL_BODY_CAPACITY);
-        int type = writeMessage(message, header, body);
+        int type = writeMessage(message, header, body, compressesSignatures);
         return Frame.of(type, header, Payload.of(body));
     }
 
-    private static int writeMessage(Message message, ByteBuf fields, ByteBuf body) {
+    private static int writeMessage(Message message, ByteBuf fields, ByteBuf body, boolean compressesSignatures) {
         return switch (message) {
             case Hello _ -> writeJson(HELLO, message, body);
             case Welcome _ -> writeJson(WELCOME, message, body);
             case Refusal _ -> writeJson(REFUSAL, message, body);
-            case DesiredState _ -> writeJson(DESIRED_STATE, message, body);
+            case DesiredState state -> {
+                DesiredStateCodec.writeState(body, state);
+                yield DESIRED_STATE;
+            }
             case Announcement announcement -> {
-                writeAnnouncement(announcement, fields, body);
+                writeAnnouncement(announcement, fields, body, compressesSignatures);
                 yield ANNOUNCEMENT;
             }
             case Message.Standby standby -> {
                 if (standby.version() != null) {
-                    writeAnnouncement(standby.version(), fields, body);
+                    writeAnnouncement(standby.version(), fields, body, compressesSignatures);
                 }
                 yield STANDBY;
             }
@@ -125,7 +133,7 @@ public final class MessageCodec {
                 yield CATALOG_REPLY;
             }
             case UnionDefinition definition -> {
-                SignatureCodec.writeSignature(body, definition.signature());
+                SignatureCodec.writeSignature(body, definition.signature(), compressesSignatures);
                 yield UNION_DEFINITION;
             }
             case ScoreRequest _, Message.StreamFrame _ ->
@@ -162,7 +170,7 @@ public final class MessageCodec {
             }
             case SignatureMismatch mismatch -> {
                 fields.writeLongLE(mismatch.requestId());
-                SignatureCodec.writeSignature(body, mismatch.requiredSignature());
+                SignatureCodec.writeSignature(body, mismatch.requiredSignature(), compressesSignatures);
                 yield SIGNATURE_MISMATCH;
             }
             case Rejection rejection -> {
@@ -186,7 +194,7 @@ public final class MessageCodec {
                 case HELLO -> readJson(body, Hello.class);
                 case WELCOME -> readJson(body, Welcome.class);
                 case REFUSAL -> readJson(body, Refusal.class);
-                case DESIRED_STATE -> readJson(body, DesiredState.class);
+                case DESIRED_STATE -> DesiredStateCodec.readState(body);
                 case ANNOUNCEMENT -> readAnnouncement(fields, body);
                 case STANDBY -> new Message.Standby(body.isReadable() ? readAnnouncement(fields, body) : null);
                 case WITHDRAWAL -> new Withdrawal();
@@ -288,11 +296,12 @@ public final class MessageCodec {
         return new Message.TableStatus(ids, positions, paused);
     }
 
-    private static void writeAnnouncement(Announcement announcement, ByteBuf fields, ByteBuf body) {
+    private static void writeAnnouncement(
+            Announcement announcement, ByteBuf fields, ByteBuf body, boolean compressesSignature) {
         fields.writeIntLE(announcement.versionId());
         writeString(body, announcement.model());
         writeString(body, announcement.version());
-        SignatureCodec.writeSignature(body, announcement.signature());
+        SignatureCodec.writeSignature(body, announcement.signature(), compressesSignature);
     }
 
     private static Announcement readAnnouncement(ByteBuf fields, ByteBuf body) {

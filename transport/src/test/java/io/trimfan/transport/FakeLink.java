@@ -9,6 +9,7 @@ public final class FakeLink implements Link {
     private final List<Message> messages = new ArrayList<>();
     private boolean writable = true;
     private boolean closed;
+    private boolean compressionEnabled;
 
     public FakeLink(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -28,6 +29,15 @@ public final class FakeLink implements Link {
 
     public boolean isClosed() {
         return closed;
+    }
+
+    public boolean isCompressionEnabled() {
+        return compressionEnabled;
+    }
+
+    @Override
+    public void enableCompression() {
+        compressionEnabled = true;
     }
 
     public void setWritable(boolean writable) {

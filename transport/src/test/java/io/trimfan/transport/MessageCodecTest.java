@@ -121,6 +121,17 @@ class MessageCodecTest {
     }
 
     @Test
+    void successiveDesiredStatesAreNotConfused() {
+        Message first = new Message.DesiredState(TOPOLOGY, null);
+        Message second = new Message.DesiredState(TOPOLOGY.addPartitions(List.of("p1")), null);
+        List<Message> messages = List.of(first, first, second, first);
+
+        assertThat(messages)
+                .map(message -> MessageCodec.decode(Frame.read(encodeMessage(message), Frame.MAX_BODY_LENGTH)))
+                .isEqualTo(messages);
+    }
+
+    @Test
     void helloDoesNotPrintItsToken() {
         assertThat(new Hello(1, 1, LEAF, "secret").toString()).contains("p0-0").doesNotContain("secret");
     }

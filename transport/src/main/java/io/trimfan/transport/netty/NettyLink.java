@@ -41,6 +41,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link, LinkBalancer
 
     private long lastFlushNanos;
     private boolean local;
+    private boolean compressesSignatures;
     private boolean closed;
     private boolean closeReported;
     private @Nullable Throwable failure;
@@ -69,10 +70,15 @@ final class NettyLink extends ByteToMessageDecoder implements Link, LinkBalancer
 
     @Override
     public int send(Message message) {
-        Frame frame = MessageCodec.encode(message);
+        Frame frame = MessageCodec.encode(message, compressesSignatures);
         int frameLength = frame.getLength();
         flushes.writeFrame(channel, frame.joinBuffers());
         return frameLength;
+    }
+
+    @Override
+    public void enableCompression() {
+        compressesSignatures = true;
     }
 
     @Override
