@@ -27,6 +27,16 @@ public record StreamPosition(Map<Long, Integer> lastBatchByEpochId) {
         return new StreamPosition(common.buildOrThrow());
     }
 
+    /** Returns the last batch of the {@linkplain #intersect intersection}, without building it. */
+    public int findLastCommonBatch(StreamPosition other) {
+        int lastBatch = 0;
+        for (Map.Entry<Long, Integer> entry : lastBatchByEpochId.entrySet()) {
+            lastBatch = Math.max(
+                    lastBatch, Math.min(entry.getValue(), other.lastBatchByEpochId.getOrDefault(entry.getKey(), 0)));
+        }
+        return lastBatch;
+    }
+
     /** Returns 0 if the position has no batch. */
     public int findLastBatch() {
         return lastBatchByEpochId.values().stream().reduce(0, Math::max);

@@ -137,7 +137,7 @@ public final class Signature {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Signature signature && id.equals(signature.id);
+        return this == other || (other instanceof Signature signature && id.equals(signature.id));
     }
 
     @Override

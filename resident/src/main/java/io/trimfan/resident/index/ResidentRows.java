@@ -6,6 +6,7 @@ import io.trimfan.core.catalog.Signature;
 import io.trimfan.core.snapshot.FetchedRows;
 import io.trimfan.resident.ResidentFormat;
 import io.trimfan.resident.RowShape;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -83,18 +84,26 @@ public final class ResidentRows {
             return fetched;
         }
         FetchedRows.Builder all = fetched.toBuilder();
-        fetched.failedIndexes().stream()
-                .filter(this::isResident)
-                .forEach(index -> all.copyOutcome(indexed, index, index));
+        BitSet failedIndexes = fetched.failedIndexes();
+        for (int index = failedIndexes.nextSetBit(0); index >= 0; index = failedIndexes.nextSetBit(index + 1)) {
+            if (isResident(index)) {
+                all.copyOutcome(indexed, index, index);
+            }
+        }
         return all.build();
     }
 
     /** Whether every resident row of {@code other}, which is empty or of the same request, is resident here too. */
     public boolean containsRows(ResidentRows other) {
-        return equals(other)
-                || IntStream.range(0, other.ordinals.length)
-                        .filter(other::isResident)
-                        .allMatch(this::isResident);
+        if (equals(other)) {
+            return true;
+        }
+        for (int index = 0; index < other.ordinals.length; index++) {
+            if (other.isResident(index) && !isResident(index)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the rows whose ordinals pass {@code filter}: this instance if all do. */

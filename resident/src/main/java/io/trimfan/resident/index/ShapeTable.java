@@ -47,11 +47,11 @@ final class ShapeTable {
         Entry entry = entries.get(shapeIndex);
         Coverage coverage = entry.coverage;
         if (coverage == null || coverage.signatures != signatures) {
-            coverage = new Coverage(
-                    signatures,
-                    signatures.stream().allMatch(entry.shape::coversSignature)
-                            ? Row.ofLayouts(entry.shape.layouts())
-                            : null);
+            // A rollout replaces one of many signatures, each of which has hundreds of features.
+            List<Signature> covered = coverage == null || coverage.template == null ? List.of() : coverage.signatures;
+            boolean isCovered = signatures.stream()
+                    .allMatch(signature -> covered.contains(signature) || entry.shape.coversSignature(signature));
+            coverage = new Coverage(signatures, isCovered ? Row.ofLayouts(entry.shape.layouts()) : null);
             entry.coverage = coverage;
         }
         return coverage.template;

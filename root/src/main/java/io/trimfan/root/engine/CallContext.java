@@ -4,7 +4,12 @@ import io.trimfan.transport.Scheduler;
 
 /** What the partition calls and attempts of one fan-out share. */
 record CallContext(
-        EngineContext engine, Scheduler scheduler, FanOutInput input, PayloadFactory payloads, FrameSender frames) {
+        EngineContext engine,
+        Scheduler scheduler,
+        FanOutInput input,
+        HeldRows heldRows,
+        PayloadFactory payloads,
+        FrameSender frames) {
     long getNanoTime() {
         return scheduler.getNanoTime();
     }

@@ -41,6 +41,12 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
         void onError(RuntimeException error);
     }
 
+    private record Send(PartitionCall call, LeafConnection connection) {
+        void startAttempt() {
+            call.startAttempt(connection, AttemptKind.FIRST);
+        }
+    }
+
     private final EngineContext context;
     private final Worker worker;
     private final FanOutInput input;
@@ -52,7 +58,7 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
     private final long readyNanos;
 
     /** Grouped by signature, so that each payload is built once, and leaves before the next one is built. */
-    private final Map<Signature, List<Runnable>> sendsBySignature = new LinkedHashMap<>();
+    private final Map<Signature, List<Send>> sendsBySignature = new LinkedHashMap<>();
 
     private Scheduler.@Nullable ScheduledTask timer;
     private int pendingCount;
@@ -84,6 +90,7 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
                 context,
                 worker.scheduler(),
                 input,
+                new HeldRows(context.view().getIndexBatches(), input.resident()),
                 payloads,
                 new FrameSender(context.metrics(), worker.scheduler(), input));
     }
@@ -131,7 +138,7 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
             } else {
                 sendsBySignature
                         .computeIfAbsent(signature, _ -> new ArrayList<>())
-                        .add(() -> call.startAttempt(connection, AttemptKind.FIRST));
+                        .add(new Send(call, connection));
             }
         }
     }
@@ -151,7 +158,8 @@ final class FanOut implements FanOutBatcher.Member, PartitionCall.Listener {
         long beginNanos = getNanoTime();
         try {
             worker.connector()
-                    .sendConcurrently(() -> sendsBySignature.values().forEach(sends -> sends.forEach(Runnable::run)));
+                    .sendConcurrently(
+                            () -> sendsBySignature.values().forEach(sends -> sends.forEach(Send::startAttempt)));
         } finally {
             // Hedges are rare, so they build their payload again.
             payloads.releaseLatestPayload();

@@ -270,7 +270,7 @@ final class PartitionCall implements Attempt.Listener {
             return;
         }
         long startNanos = context.getNanoTime();
-        ResidentRows rows = connection.retainHeldRows(context.input().resident());
+        ResidentRows rows = context.heldRows().selectRows(connection);
         FrameForm form = selectForm(connection, version.signature(), rows, untrimmed, startNanos);
         if (kind == AttemptKind.HEDGE && isLargerThanPendingFrame(form, rows)) {
             return;

@@ -2,13 +2,18 @@ package io.trimfan.root.engine;
 
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.resident.index.ResidentRows;
+import io.trimfan.root.fetch.IndexBatches;
+import io.trimfan.root.fetch.IndexBatches.BatchLimit;
 import io.trimfan.root.replica.LeafConnection;
 import io.trimfan.root.replica.ReplicaSet;
 import io.trimfan.root.scoring.ScoreQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Which candidate values a request must fetch. Its batch chooses the replicas after the fetch, from fresher costs, so the plan covers every
@@ -23,18 +28,28 @@ final class ResidencyPlan {
     }
 
     private final Worker worker;
+    private final IndexBatches batches;
     private final ScoreQuery query;
     private final boolean includesPaused;
     private final long nowNanos;
     private final Map<Signature, Need> needBySignature = new HashMap<>();
     private final Map<String, String> leafIdByPartition = new HashMap<>();
+    private final Function<Signature, Need> needFunction = this::computeNeed;
+    private final Set<BatchLimit> appliedLimits = new HashSet<>();
     private ResidentRows heldRows;
     private boolean hasPlainFrame;
     private boolean hasResidentFrame;
 
     /** {@code includesPaused} is that of {@link LeafConnection#rankByMissingRows}. */
-    ResidencyPlan(Worker worker, ScoreQuery query, ResidentRows indexed, boolean includesPaused, long nowNanos) {
+    ResidencyPlan(
+            Worker worker,
+            IndexBatches batches,
+            ScoreQuery query,
+            ResidentRows indexed,
+            boolean includesPaused,
+            long nowNanos) {
         this.worker = worker;
+        this.batches = batches;
         this.query = query;
         this.includesPaused = includesPaused;
         this.nowNanos = nowNanos;
@@ -46,8 +61,7 @@ final class ResidencyPlan {
         List<List<LeafConnection>> candidatesByTarget = new ArrayList<>(targets.size());
         for (int index = 0; index < targets.size() && heldRows.getResidentCount() > 0; index++) {
             PartitionTarget target = targets.get(index);
-            List<LeafConnection> candidates =
-                    getReplicas(target).listCandidates(each -> rankConnection(target, each), nowNanos);
+            List<LeafConnection> candidates = listCandidates(target);
             candidatesByTarget.add(candidates);
             retainHeldRows(candidates);
             if (isRestart) {
@@ -84,9 +98,25 @@ final class ResidencyPlan {
         return leafIdByPartition;
     }
 
+    /** Ranking is most of a plan's cost, so it is left out while every replica has every row. */
+    private List<LeafConnection> listCandidates(PartitionTarget target) {
+        ReplicaSet replicas = getReplicas(target);
+        List<LeafConnection> connections = replicas.listServingConnections();
+        for (LeafConnection connection : connections) {
+            if (!hasTables(target, connection) || !connection.listBatchLimits().isEmpty()) {
+                return replicas.listCandidates(each -> rankConnection(target, each), nowNanos);
+            }
+        }
+        return connections;
+    }
+
     private void retainHeldRows(List<LeafConnection> connections) {
         for (LeafConnection connection : connections) {
-            heldRows = connection.retainHeldRows(heldRows);
+            for (BatchLimit limit : connection.listBatchLimits()) {
+                if (appliedLimits.add(limit)) {
+                    heldRows = batches.retainHeldRows(heldRows, limit);
+                }
+            }
         }
     }
 
@@ -116,7 +146,7 @@ final class ResidencyPlan {
 
     private Need findNeed(PartitionTarget target, LeafConnection connection) {
         Need need =
-                needBySignature.computeIfAbsent(target.selectVersion(connection).signature(), this::computeNeed);
+                needBySignature.computeIfAbsent(target.selectVersion(connection).signature(), needFunction);
         return need == Need.ORDINALS && !hasTables(target, connection) ? Need.VALUES : need;
     }
 

@@ -157,7 +157,8 @@ final class ScoringRequest implements FanOut.Listener {
         }
         ResidentRows indexed =
                 context.index().lookUpRows(query.candidateIds(), context.view().getAnnouncedSignatures(), startNanos);
-        ResidencyPlan plan = new ResidencyPlan(getWorker(), query, indexed, includesPaused, startNanos);
+        ResidencyPlan plan = new ResidencyPlan(
+                getWorker(), context.view().getIndexBatches(), query, indexed, includesPaused, startNanos);
         plan.planFrames(targets, restartCount > 0);
         plannedLeafIds = plan.getLeafIdByPartition();
         ResidentRows held = plan.getHeldRows();

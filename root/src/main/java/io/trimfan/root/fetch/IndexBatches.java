@@ -5,6 +5,7 @@ import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.transport.Message.TableStatus;
 import io.trimfan.transport.StreamPosition;
 import io.trimfan.transport.TablePosition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ public final class IndexBatches {
     /** A leaf that has not advanced for this long lacks rows that the index cannot delay any further. */
     private static final long REPORT_RETENTION_NANOS = IndexUpdater.MAX_DELAYED_AGE_NANOS;
 
+    /** A table has the index's rows up to {@code passBatch} below {@code nextOrdinal}, and up to {@code baseBatch} from there on. Leaves that lag alike have equal limits. */
+    public record BatchLimit(int passBatch, int nextOrdinal, int baseBatch) {}
+
     private record LagReport(List<TablePosition> tables, long receivedNanos) {}
 
     private final Map<String, LagReport> reportByLeafId = new ConcurrentHashMap<>();
@@ -27,15 +31,24 @@ public final class IndexBatches {
     /** No row is of a later batch. Unlike the position, it stands still while no row changes. */
     private volatile int lastRowBatch;
 
-    /** Returns those of {@code rows} that a leaf's {@code table} has: the same instance if it has all. */
-    public ResidentRows retainHeldRows(ResidentRows rows, TablePosition table) {
-        if (hasEveryRow(table)) {
-            return rows;
+    /** Returns what limits the rows that a leaf's {@code tables} have, or nothing if they have every row. */
+    public List<BatchLimit> listLimits(List<TablePosition> tables) {
+        List<BatchLimit> limits = new ArrayList<>(tables.size());
+        for (TablePosition table : tables) {
+            int passBatch = position.findLastCommonBatch(table.pass());
+            int baseBatch = Math.min(passBatch, table.baseBatch());
+            if (baseBatch < lastRowBatch) {
+                limits.add(new BatchLimit(passBatch, baseBatch == passBatch ? 0 : table.nextOrdinal(), baseBatch));
+            }
         }
-        int passBatch = position.intersect(table.pass()).findLastBatch();
-        int baseBatch = Math.min(passBatch, table.baseBatch());
+        return limits;
+    }
+
+    /** Returns those of {@code rows} that are within {@code limit}: the same instance if all are. */
+    public ResidentRows retainHeldRows(ResidentRows rows, BatchLimit limit) {
         int[] batches = batchByOrdinal;
-        return rows.retainRows(ordinal -> batches[ordinal] <= (ordinal < table.nextOrdinal() ? passBatch : baseBatch));
+        return rows.retainRows(
+                ordinal -> batches[ordinal] <= (ordinal < limit.nextOrdinal ? limit.passBatch : limit.baseBatch));
     }
 
     public boolean hasEveryRow(TablePosition table) {
@@ -89,6 +102,6 @@ public final class IndexBatches {
     }
 
     private static boolean hasBatch(TablePosition table, StreamPosition history, int batch) {
-        return Math.min(history.intersect(table.pass()).findLastBatch(), table.baseBatch()) >= batch;
+        return Math.min(history.findLastCommonBatch(table.pass()), table.baseBatch()) >= batch;
     }
 }

@@ -1,7 +1,6 @@
 package io.trimfan.root.fetch;
 
 import io.trimfan.core.catalog.Signature;
-import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.Row;
 import java.util.List;
@@ -12,22 +11,17 @@ import java.util.List;
  * @param extendedNanos when a group was last added; a row fetched earlier may predate that group's backfill
  */
 public record RequiredGroups(List<String> userGroups, List<String> candidateGroups, long extendedNanos) {
-    /** Returns the groups of {@code features}, as the successor of this value. */
-    public RequiredGroups replaceFeatures(List<Feature> features, long nowNanos) {
+    /** Returns the groups of {@code signatures}, as the successor of this value. */
+    public RequiredGroups replaceSignatures(List<Signature> signatures, long nowNanos) {
         return new RequiredGroups(
-                listGroups(features, Scope.USER),
-                listGroups(features, Scope.CANDIDATE),
-                coversFeatures(features) ? extendedNanos : nowNanos);
+                listGroups(signatures, Scope.USER),
+                listGroups(signatures, Scope.CANDIDATE),
+                signatures.stream().allMatch(this::coversSignature) ? extendedNanos : nowNanos);
     }
 
     public boolean coversSignature(Signature signature) {
         return userGroups.containsAll(signature.getGroupNames(Scope.USER))
                 && candidateGroups.containsAll(signature.getGroupNames(Scope.CANDIDATE));
-    }
-
-    private boolean coversFeatures(List<Feature> features) {
-        return userGroups.containsAll(listGroups(features, Scope.USER))
-                && candidateGroups.containsAll(listGroups(features, Scope.CANDIDATE));
     }
 
     List<String> getGroups(Scope scope) {
@@ -48,10 +42,9 @@ public record RequiredGroups(List<String> userGroups, List<String> candidateGrou
         return nowNanos - currentNanos < CacheEntry.MAX_ABSENCE_AGE_NANOS && currentNanos - extendedNanos >= 0;
     }
 
-    private static List<String> listGroups(List<Feature> features, Scope scope) {
-        return features.stream()
-                .filter(feature -> feature.scope() == scope)
-                .map(Feature::group)
+    private static List<String> listGroups(List<Signature> signatures, Scope scope) {
+        return signatures.stream()
+                .flatMap(signature -> signature.getGroupNames(scope).stream())
                 .distinct()
                 .toList();
     }

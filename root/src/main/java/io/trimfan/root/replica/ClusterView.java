@@ -122,11 +122,9 @@ public final class ClusterView {
         }
         changed |= previous != null && signatures.remove(previous, 1) == 1;
         if (changed) {
-            List<Feature> features = signatures.elementSet().stream()
-                    .flatMap(each -> each.getFeatures().stream())
-                    .toList();
-            requiredGroups = requiredGroups.replaceFeatures(features, clock.getAsLong());
-            announcedSignatures = List.copyOf(signatures.elementSet());
+            List<Signature> announced = List.copyOf(signatures.elementSet());
+            requiredGroups = requiredGroups.replaceSignatures(announced, clock.getAsLong());
+            announcedSignatures = announced;
         }
     }
 

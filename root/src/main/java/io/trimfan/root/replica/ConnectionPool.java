@@ -29,6 +29,8 @@ public final class ConnectionPool {
     private volatile boolean connected;
     private volatile int stalledPartitionCount;
     private @Nullable CatalogRelay catalogRelay;
+    private List<LeafEndpoint> leaves = List.of();
+    private int subsetSize;
     private boolean registryRead;
 
     public ConnectionPool(WorkerContext context, ReplicaOrder order) {
@@ -48,7 +50,13 @@ public final class ConnectionPool {
     }
 
     public ReplicaSet getReplicaSet(String partition) {
-        return replicaSets.computeIfAbsent(partition, _ -> new ReplicaSet(context, partition, order));
+        // A capturing lambda costs a JNI call under the root's JVM options, so this avoids computeIfAbsent.
+        ReplicaSet replicaSet = replicaSets.get(partition);
+        if (replicaSet == null) {
+            replicaSet = new ReplicaSet(context, partition, order);
+            replicaSets.put(partition, replicaSet);
+        }
+        return replicaSet;
     }
 
     /** Whether every leaf that was registered at the start has answered or failed. Thread-safe. */
@@ -65,7 +73,7 @@ public final class ConnectionPool {
     public List<ReplicaStatus> getReplicaStatuses(String partition) {
         return replicas.stream()
                 .filter(replica -> replica.getEndpoint().partition().equals(partition))
-                .map(Replica::getStatus)
+                .map(Replica::createStatus)
                 .toList();
     }
 
@@ -78,12 +86,9 @@ public final class ConnectionPool {
 
     private void applyView() {
         registryRead = true;
-        Map<String, Set<LeafEndpoint>> endpoints = context.view().getLeaves().stream()
-                .collect(Collectors.groupingBy(LeafEndpoint::partition, Collectors.toSet()));
-        replicaSets.keySet().forEach(partition -> endpoints.putIfAbsent(partition, Set.of()));
-        int subsetSize =
-                computeSubsetSize(context.view().getTopology().partitions().size(), context.workerCount());
-        endpoints.forEach((partition, members) -> getReplicaSet(partition).updateEndpoints(members, subsetSize));
+        updateEndpoints(
+                context.view().getLeaves(),
+                computeSubsetSize(context.view().getTopology().partitions().size(), context.workerCount()));
         maintainConnections();
         for (Replica replica : replicas) {
             LeafConnection connection = replica.getConnection();
@@ -91,6 +96,19 @@ public final class ConnectionPool {
                 connection.forwardDesiredState();
             }
         }
+    }
+
+    private void updateEndpoints(List<LeafEndpoint> newLeaves, int newSubsetSize) {
+        // Most changes are those of a deployment, which keep the registry's instance of the list.
+        if (newLeaves.equals(leaves) && newSubsetSize == subsetSize) {
+            return;
+        }
+        leaves = newLeaves;
+        subsetSize = newSubsetSize;
+        Map<String, Set<LeafEndpoint>> endpoints =
+                leaves.stream().collect(Collectors.groupingBy(LeafEndpoint::partition, Collectors.toSet()));
+        replicaSets.keySet().forEach(partition -> endpoints.putIfAbsent(partition, Set.of()));
+        endpoints.forEach((partition, members) -> getReplicaSet(partition).updateEndpoints(members, subsetSize));
     }
 
     private void runMaintenance() {
@@ -103,18 +121,17 @@ public final class ConnectionPool {
 
     private void maintainConnections() {
         long nowNanos = context.scheduler().getNanoTime();
-        List<Replica> allReplicas = new ArrayList<>();
+        List<Replica> allReplicas = new ArrayList<>(replicas.size());
+        int stalledCount = 0;
         for (ReplicaSet replicaSet : replicaSets.values()) {
             replicaSet.maintainConnections(nowNanos);
             allReplicas.addAll(replicaSet.getReplicas());
+            stalledCount += replicaSet.isStalled(nowNanos) ? 1 : 0;
         }
         replicas = allReplicas;
-
-        stalledPartitionCount = (int) replicaSets.values().stream()
-                .filter(replicaSet -> replicaSet.isStalled(nowNanos))
-                .count();
+        stalledPartitionCount = stalledCount;
         if (!connected && registryRead) {
-            connected = allReplicas.stream().noneMatch(Replica::isConnecting);
+            connected = allReplicas.stream().noneMatch(replica -> replica.isConnecting(nowNanos));
         }
     }
 }

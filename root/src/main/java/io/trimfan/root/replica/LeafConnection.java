@@ -11,8 +11,8 @@ import io.trimfan.core.catalog.SignatureId;
 import io.trimfan.core.deployment.Deployment;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.node.Role;
-import io.trimfan.resident.index.ResidentRows;
 import io.trimfan.root.admission.QueueMonitor;
+import io.trimfan.root.fetch.IndexBatches.BatchLimit;
 import io.trimfan.root.metrics.LeafObservation;
 import io.trimfan.root.scoring.MissingPartition.Reason;
 import io.trimfan.root.scoring.RootStatus.Health;
@@ -31,8 +31,8 @@ import io.trimfan.transport.Message.SignatureMismatch;
 import io.trimfan.transport.Message.UnionDefinition;
 import io.trimfan.transport.Message.Withdrawal;
 import io.trimfan.transport.ProtocolException;
-import io.trimfan.transport.TablePosition;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +71,12 @@ public final class LeafConnection implements LinkListener {
     private @Nullable Signature latestSignature;
     private @Nullable Consumer<Message.CatalogReply> catalogListener;
     private Message.TableStatus tableStatus = Message.TableStatus.NONE;
+
+    // Each request reads these of every connection, so they repeat parts of tableStatus, which is several cache lines
+    // away.
+    private @Nullable Signature residentSignature;
+    private boolean lagging;
+
     private long rowRetryNanos;
     private boolean established;
     private boolean pingPending;
@@ -181,22 +187,20 @@ public final class LeafConnection implements LinkListener {
 
     /** Whether the leaf takes resident frames of {@code signature}, or needs no rows for it. */
     public boolean hasResidentRows(Signature signature, long nowNanos) {
-        return !signature.readsScope(Scope.CANDIDATE)
-                || (tableStatus.signatureIds().contains(signature.getId()) && nowNanos - rowRetryNanos >= 0);
-    }
-
-    /** Whether the leaf's tables may lack rows of the index. */
-    public boolean isLagging() {
-        return !tableStatus.positions().isEmpty();
-    }
-
-    /** Returns those of {@code rows} that the leaf's tables have: the same instance if they have all. */
-    public ResidentRows retainHeldRows(ResidentRows rows) {
-        ResidentRows held = rows;
-        for (TablePosition table : tableStatus.positions()) {
-            held = context.view().getIndexBatches().retainHeldRows(held, table);
+        boolean isRetryDue = nowNanos - rowRetryNanos >= 0;
+        if (signature.equals(residentSignature) && isRetryDue) {
+            return true;
         }
-        return held;
+        if (!tableStatus.signatureIds().contains(signature.getId()) || !isRetryDue) {
+            return !signature.readsScope(Scope.CANDIDATE);
+        }
+        residentSignature = signature;
+        return true;
+    }
+
+    /** Returns what limits the rows of the index that the leaf's tables have, or nothing if they have all. */
+    public List<BatchLimit> listBatchLimits() {
+        return lagging ? context.view().getIndexBatches().listLimits(tableStatus.positions()) : List.of();
     }
 
     /**
@@ -208,12 +212,7 @@ public final class LeafConnection implements LinkListener {
         if (!hasResidentRows(signature, nowNanos)) {
             return 2;
         }
-        return !isLagging()
-                        || (includesPaused && tableStatus.paused())
-                        || tableStatus.positions().stream()
-                                .allMatch(context.view().getIndexBatches()::hasEveryRow)
-                ? 0
-                : 1;
+        return (includesPaused && tableStatus.paused()) || listBatchLimits().isEmpty() ? 0 : 1;
     }
 
     /** Whether the leaf is on this machine, so that bytes cost no network bandwidth. */
@@ -331,10 +330,12 @@ public final class LeafConnection implements LinkListener {
             }
             case Message.TableStatus status -> {
                 // A first position explains the rejection that preceded it.
-                if (!isLagging() && !status.positions().isEmpty()) {
+                if (!lagging && !status.positions().isEmpty()) {
                     rowRetryNanos = nowNanos;
                 }
                 tableStatus = status;
+                lagging = !status.positions().isEmpty();
+                residentSignature = null;
                 context.view().getIndexBatches().recordTableStatus(identity.leafId(), status, nowNanos);
                 observation.setTableStatus(status);
             }

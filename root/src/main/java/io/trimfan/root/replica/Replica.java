@@ -32,13 +32,16 @@ final class Replica {
     private long jitteredDelayNanos;
     private boolean failing;
     private @Nullable String loggedError;
-    private volatile ReplicaStatus status;
+
+    // As of the last maintenance. Another thread may read a mix of two rounds, which only the status page shows.
+    private volatile Health maintainedHealth = Health.STANDBY;
+    private volatile @Nullable Announcement maintainedVersion;
+    private volatile @Nullable Announcement maintainedStandby;
 
     Replica(WorkerContext context, LeafEndpoint endpoint) {
         this.context = context;
         this.endpoint = endpoint;
         closeNanos = context.scheduler().getNanoTime();
-        status = createStatus(endpoint, Health.STANDBY, null);
     }
 
     LeafEndpoint getEndpoint() {
@@ -56,20 +59,18 @@ final class Replica {
         return connection == null || connection.getAnnouncement() == null ? null : connection;
     }
 
-    /** Returns the status as of the last {@link #maintainConnection}. Thread-safe. */
-    ReplicaStatus getStatus() {
-        return status;
+    /** Returns the health as of the last {@link #maintainConnection}. */
+    Health getMaintainedHealth() {
+        return maintainedHealth;
     }
 
-    Health getHealth() {
-        return connection == null
-                ? Health.DISCONNECTED
-                : connection.getHealth(context.scheduler().getNanoTime());
+    Health getHealth(long nowNanos) {
+        return connection == null ? Health.DISCONNECTED : connection.getHealth(nowNanos);
     }
 
     /** Whether a connection is being opened to a leaf that is not known to be down. */
-    boolean isConnecting() {
-        return connection != null && !failing && getHealth() == Health.DISCONNECTED;
+    boolean isConnecting(long nowNanos) {
+        return connection != null && !failing && getHealth(nowNanos) == Health.DISCONNECTED;
     }
 
     /**
@@ -91,19 +92,22 @@ final class Replica {
             connection.close(null);
             failing = false;
         }
-        if (getHealth() != Health.DISCONNECTED) {
+        Health health = getHealth(nowNanos);
+        if (health != Health.DISCONNECTED) {
             failing = false;
             reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
         }
-        status = createStatus(endpoint, required ? getReportedHealth(nowNanos) : Health.STANDBY, connection);
+        maintainedHealth = required ? getReportedHealth(health, nowNanos) : Health.STANDBY;
+        maintainedVersion = connection == null ? null : connection.getAnnouncement();
+        maintainedStandby = connection == null ? null : connection.getStandbyVersion();
     }
 
     /** Routing needs no such state, because it ejects a silent leaf at once. */
-    private Health getReportedHealth(long nowNanos) {
+    private Health getReportedHealth(Health health, long nowNanos) {
         boolean isUnresponsive = connection != null
-                && getHealth() != Health.DISCONNECTED
+                && health != Health.DISCONNECTED
                 && connection.getMonitor().getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
-        return isUnresponsive ? Health.UNRESPONSIVE : getHealth();
+        return isUnresponsive ? Health.UNRESPONSIVE : health;
     }
 
     private void handleClose(@Nullable Throwable cause) {
@@ -122,14 +126,15 @@ final class Replica {
         reconnectDelayNanos = Math.min(2 * reconnectDelayNanos, MAX_RECONNECT_DELAY_NANOS);
     }
 
-    private static ReplicaStatus createStatus(
-            LeafEndpoint endpoint, Health health, @Nullable LeafConnection connection) {
-        Announcement announcement = connection == null ? null : connection.getAnnouncement();
-        if (connection == null || announcement == null) {
+    /** Returns the status as of the last {@link #maintainConnection}. Thread-safe. */
+    ReplicaStatus createStatus() {
+        Health health = maintainedHealth;
+        Announcement announcement = maintainedVersion;
+        if (announcement == null) {
             return new ReplicaStatus(endpoint.leafId(), endpoint.address(), health, null, null, null, 0, Map.of());
         }
         Signature signature = announcement.signature();
-        Announcement standby = connection.getStandbyVersion();
+        Announcement standby = maintainedStandby;
         Map<String, Signature> signatures = standby != null
                         && standby.model().equals(announcement.model())
                         && !standby.version().equals(announcement.version())

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -56,12 +55,15 @@ public final class ReplicaSet {
     /**
      * Selects by cost among the connections of the lowest rank that can take a frame. Returns null if there is none.
      *
-     * @param ranking returns a serving connection's rank, or {@link #INELIGIBLE}
+     * @param ranking returns a serving connection's rank, which is at least 0, or {@link #INELIGIBLE}
      * @param prefersOwnZone false for a repeated call, since the fault may be the zone's
      * @param seed calls with the same seed select the same connection while it has the lowest rank, so that their frames share a write
      */
     public @Nullable LeafConnection selectConnection(
             ToIntFunction<LeafConnection> ranking, boolean prefersOwnZone, long seed, long nowNanos) {
+        if (seed == latestSeed && rankConnection(latestSelection, ranking, nowNanos) == 0) {
+            return latestSelection;
+        }
         PeerSelector<LeafConnection> selector = new PeerSelector<>(seed);
         for (int index = 0; index < replicas.size(); index++) {
             Replica replica = replicas.get(index);
@@ -100,20 +102,39 @@ public final class ReplicaSet {
         return candidates;
     }
 
+    /** Returns every connection whose leaf accepts requests. */
+    public List<LeafConnection> listServingConnections() {
+        List<LeafConnection> connections = new ArrayList<>(subsetSize);
+        for (int index = 0; index < replicas.size(); index++) {
+            LeafConnection connection = replicas.get(index).getServingConnection();
+            if (connection != null) {
+                connections.add(connection);
+            }
+        }
+        return connections;
+    }
+
     public HedgePolicy getHedgePolicy() {
         return hedgePolicy;
     }
 
     /** Whether a replica is serving, but its send queue is full. */
     public boolean isCongested() {
-        return hasConnection(connection -> !connection.hasCapacity());
+        return !listServingConnections().stream().allMatch(LeafConnection::hasCapacity);
     }
 
     /** Whether a connection is ejected, and no other is usually about as quick. Another worker's connection to the same leaf may still work. */
     boolean isStalled(long nowNanos) {
-        return hasConnection(ejected -> ejected.isEjected(nowNanos)
-                && !hasConnection(other ->
-                        !other.isEjected(nowNanos) && other.getMonitor().isUsuallyAsQuickAs(ejected.getMonitor())));
+        List<LeafConnection> connections = listServingConnections();
+        for (LeafConnection connection : connections) {
+            if (connection.isEjected(nowNanos)
+                    && connections.stream()
+                            .noneMatch(other -> !other.isEjected(nowNanos)
+                                    && other.getMonitor().isUsuallyAsQuickAs(connection.getMonitor()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     List<Replica> getReplicas() {
@@ -135,25 +156,27 @@ public final class ReplicaSet {
     }
 
     void maintainConnections(long nowNanos) {
-        long disconnectedCount = replicas.stream()
-                .filter(replica -> replica.getStatus().health() == Health.DISCONNECTED)
-                .count();
-        int delayFactor = Math.max(1, Math.ceilDiv((int) disconnectedCount, MAX_RECONNECTING_COUNT));
+        int disconnectedCount = 0;
+        for (Replica replica : replicas) {
+            disconnectedCount += replica.getMaintainedHealth() == Health.DISCONNECTED ? 1 : 0;
+        }
+        int delayFactor = Math.max(1, Math.ceilDiv(disconnectedCount, MAX_RECONNECTING_COUNT));
+        String model = context.view().getTopology().findModel(partition);
         int usableCount = 0;
         for (Replica replica : List.copyOf(replicas)) {
             // A leaf that has left the registry keeps a healthy connection: the registry may be the one at fault.
-            boolean isRemovable =
-                    replica.getHealth() == Health.DISCONNECTED && !registeredEndpoints.contains(replica.getEndpoint());
+            boolean isRemovable = replica.getHealth(nowNanos) == Health.DISCONNECTED
+                    && !registeredEndpoints.contains(replica.getEndpoint());
             boolean isRequired = !isRemovable && usableCount < subsetSize;
             if (isRequired
-                    && replica.getStatus().health() == Health.STANDBY
+                    && replica.getMaintainedHealth() == Health.STANDBY
                     && replicas.indexOf(replica) >= subsetSize) {
                 context.metrics().recordReplacement();
             }
             replica.maintainConnection(isRequired, delayFactor, nowNanos);
             if (isRemovable) {
                 replicas.remove(replica);
-            } else if (isUsable(replica, nowNanos)) {
+            } else if (isUsable(replica, model, nowNanos)) {
                 usableCount++;
             }
         }
@@ -161,32 +184,25 @@ public final class ReplicaSet {
 
     private static int rankConnection(
             @Nullable LeafConnection connection, ToIntFunction<LeafConnection> ranking, long nowNanos) {
-        if (connection == null || !connection.hasCapacity()) {
+        if (connection == null || connection.getAnnouncement() == null || !connection.hasCapacity()) {
             return INELIGIBLE;
         }
         int rank = ranking.applyAsInt(connection);
         return rank != INELIGIBLE && connection.isEjected(nowNanos) ? rank + EJECTED_RANK : rank;
     }
 
-    private boolean hasConnection(Predicate<LeafConnection> condition) {
-        return replicas.stream()
-                .map(Replica::getServingConnection)
-                .anyMatch(connection -> connection != null && condition.test(connection));
-    }
-
-    private boolean isUpToDate(LeafConnection connection) {
-        String model = context.view().getTopology().findModel(partition);
+    private static boolean isUpToDate(LeafConnection connection, @Nullable String model) {
         return !connection.hasWithdrawnVersion()
                 && (model == null || model.equals(connection.getDefaultVersion().model()));
     }
 
-    private boolean isUsable(Replica replica, long nowNanos) {
-        return switch (replica.getHealth()) {
-            case SERVING -> isUpToDate(requireNonNull(replica.getConnection()));
+    private static boolean isUsable(Replica replica, @Nullable String model, long nowNanos) {
+        return switch (replica.getHealth(nowNanos)) {
+            case SERVING -> isUpToDate(requireNonNull(replica.getConnection()), model);
             case EJECTED ->
                 requireNonNull(replica.getConnection()).getMonitor().getSilenceNanos(nowNanos)
                         < MAX_USABLE_SILENCE_NANOS;
-            case UNRESPONSIVE, NOT_SERVING, DISCONNECTED, STANDBY -> replica.isConnecting();
+            case UNRESPONSIVE, NOT_SERVING, DISCONNECTED, STANDBY -> replica.isConnecting(nowNanos);
         };
     }
 }

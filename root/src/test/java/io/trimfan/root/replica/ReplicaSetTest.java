@@ -229,7 +229,7 @@ class ReplicaSetTest {
 
     private static List<String> listMembers(ReplicaSet replicaSet) {
         return replicaSet.getReplicas().stream()
-                .map(Replica::getStatus)
+                .map(Replica::createStatus)
                 .filter(status -> status.health() != Health.STANDBY)
                 .map(ReplicaStatus::leafId)
                 .toList();

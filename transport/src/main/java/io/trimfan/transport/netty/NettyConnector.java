@@ -23,6 +23,7 @@ public final class NettyConnector implements Connector {
     private static final int READ_SIZE = 32 << 10;
 
     private final DeferredFlushes flushes = new DeferredFlushes();
+    private final Runnable flushTask = flushes::flushChannels;
     private final Bootstrap bootstrap;
     private final CongestionControl congestionControl;
     private final @Nullable SslContext sslContext;
@@ -60,7 +61,7 @@ public final class NettyConnector implements Connector {
             flushes.runDeferring(sends);
         } finally {
             if (flushes.hasDeferredFrames()) {
-                getEventLoop().execute(flushes::flushChannels);
+                getEventLoop().execute(flushTask);
             }
         }
     }
