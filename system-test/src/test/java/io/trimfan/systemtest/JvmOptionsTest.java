@@ -26,6 +26,7 @@ class JvmOptionsTest {
             "io.netty.channel",
             "java.lang",
             "java.net",
+            "java.util.concurrent.locks",
             "java.util.jar",
             "java.util.zip",
             "jdk.internal.classfile",

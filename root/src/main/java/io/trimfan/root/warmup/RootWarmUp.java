@@ -1,5 +1,7 @@
 package io.trimfan.root.warmup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.change.EntityKey;
 import io.trimfan.core.row.Row;
@@ -11,6 +13,7 @@ import io.trimfan.root.api.ApiWarmUp;
 import io.trimfan.root.engine.EngineSettings;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.engine.WorkerRuntime;
+import io.trimfan.root.fetch.IndexUpdater;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.scoring.Permit;
 import io.trimfan.root.scoring.ScoreQuery;
@@ -19,14 +22,21 @@ import io.trimfan.store.FeatureStore;
 import io.trimfan.store.RowRead;
 import io.trimfan.store.backend.FetchPart;
 import io.trimfan.store.backend.StoreFutures;
+import io.trimfan.transport.Scheduler;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
 import io.trimfan.transport.netty.SenderPool;
 import io.trimfan.transport.netty.ZeroCopyConnector;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +63,14 @@ public final class RootWarmUp {
     /** Takes each protocol's code that runs once per request past C1's threshold of 200 calls. C2 compiles it under real traffic. */
     private static final int API_CALL_COUNT = 800;
 
+    private static final int CALLS_BEFORE_FAULTS = 48;
+
+    /** A partition's second replica may meet a fault only once the first has been avoided. */
+    private static final int CALLS_PER_FAULT = 3;
+
+    /** Too short for any call, so that the API also encodes late and partial responses. */
+    private static final Duration UNATTAINABLE_TIMEOUT = Duration.ofMillis(1);
+
     private static final Duration MAX_CPU_TIME = Duration.ofSeconds(45);
 
     /** The launcher waits 3 minutes for a node, and the Kubernetes startup probe 5. */
@@ -67,6 +85,7 @@ public final class RootWarmUp {
                 () -> ApiWarmUp.loadServerClasses(realService, realStore),
                 Thread.ofPlatform().name("class-loading")::start);
         WarmUpData data = new WarmUpData();
+        AtomicReference<WarmUpFault> fault = new AtomicReference<>(WarmUpFault.NONE);
         try (WarmUpRunner runner = WarmUpRunner.start("the request path", MAX_CPU_TIME, TIMEOUT);
                 EventLoops eventLoops = new EventLoops(NAME, 2)) {
             List<WorkerRuntime> runtimes = eventLoops.getSchedulers().stream()
@@ -75,7 +94,7 @@ public final class RootWarmUp {
                             ZeroCopyConnector.wrapIfSupported(
                                     new NettyConnector(scheduler, null, CongestionControl.SYSTEM), senders)))
                     .toList();
-            RowSource store = createRowSource(RowSource.of(realStore), data);
+            RowSource store = createRowSource(RowSource.of(realStore), data, fault::get);
             ScoringEngine engine = new ScoringEngine(
                     new EngineSettings(
                             NAME,
@@ -91,33 +110,51 @@ public final class RootWarmUp {
                     () -> true,
                     Metrics.createRegistry());
             if (settings.usesIndex()) {
-                data.fillIndex(engine.getIndex());
+                Scheduler scheduler = runtimes.getLast().scheduler();
+                scheduler.execute(
+                        () -> data.fillIndex(new IndexUpdater(engine.getIndex(), engine.getIndexBatches(), scheduler)));
             }
-            WarmUpCluster cluster = WarmUpCluster.start(eventLoops, data);
+            WarmUpCluster cluster = WarmUpCluster.start(eventLoops, data, fault::get);
             engine.updateClusterState(cluster.getState());
-            while (!engine.isReady()) {
+            while (!engine.isReady()
+                    || (settings.usesIndex() && !engine.getIndex().isLoaded())) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             }
             List<ScoreQuery> queries =
                     Stream.generate(data::generateQuery).limit(QUERY_COUNT).toList();
-            runner.repeatCall(ENGINE_CALL_COUNT, ENGINE_CALLER_COUNT, index -> {
+            IntPredicate call = index -> {
                 if (index % CALLS_PER_ROLLOUT_STEP == 0) {
                     engine.updateClusterState(cluster.advanceRollout());
                 }
                 return scoreQuery(engine, queries.get(index % QUERY_COUNT));
-            });
+            };
+            runner.repeatCall(CALLS_BEFORE_FAULTS, ENGINE_CALLER_COUNT, call);
+            for (WarmUpFault each : WarmUpFault.values()) {
+                fault.set(each);
+                runner.repeatCall(CALLS_PER_FAULT, 1, _ -> {
+                    var _ = scoreQuery(engine, data.generateQuery(WarmUpCluster.FAULT_TIMEOUT));
+                    return true;
+                });
+            }
+            fault.set(WarmUpFault.NONE);
+            runner.repeatCall(ENGINE_CALL_COUNT - CALLS_BEFORE_FAULTS, ENGINE_CALLER_COUNT, call);
             classLoading.join();
-            ApiWarmUp.warmUp(engine, queries, API_CALL_COUNT, runner);
+            List<ScoreQuery> apiQueries = new ArrayList<>(queries);
+            apiQueries.add(data.generateQuery(UNATTAINABLE_TIMEOUT));
+            ApiWarmUp.warmUp(engine, apiQueries, API_CALL_COUNT, runner);
         }
     }
 
-    private static RowSource createRowSource(RowSource realStore, WarmUpData data) {
+    private static RowSource createRowSource(RowSource realStore, WarmUpData data, Supplier<WarmUpFault> currentFault) {
+        Executor slowExecutor = CompletableFuture.delayedExecutor(WarmUpCluster.FAULT_TIMEOUT.toMillis(), MILLISECONDS);
         return RowSource.ofScopes((scope, ids) -> {
             List<FetchPart<List<RowRead>>> parts = ThreadLocalRandom.current().nextInt(FETCHES_PER_STORE_READ) == 0
                     ? realStore.startFetch(EntityKey.listKeys(scope, ids))
                     : List.of();
             return StoreFutures.combineAll(parts.stream().map(FetchPart::result))
-                    .<@Nullable Row[]>handleAsync((_, _) -> data.findRows(scope, ids));
+                    .<@Nullable Row[]>handleAsync(
+                            (_, _) -> data.findRows(scope, ids),
+                            currentFault.get() == WarmUpFault.SLOW_STORE ? slowExecutor : ForkJoinPool.commonPool());
         });
     }
 

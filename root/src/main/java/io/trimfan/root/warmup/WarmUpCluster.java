@@ -16,15 +16,17 @@ import io.trimfan.core.deployment.Revision;
 import io.trimfan.core.deployment.Topology;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.LinkServer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * The warm-up's leaves, and the rollouts of their model, whose versions are the positive integers. Thread-safe.
  *
- * <p>C2 compiles a trap for each class and lambda that has not been used yet. Without these rollouts, a cluster's first one would
+ * <p>C2 compiles a trap for each allocation and lambda that has not run yet. Without these rollouts and the {@link WarmUpFault}s, a cluster's first one would
  * deoptimize the request path of all roots at once. See journal/rollout-stalls.md.
  */
 final class WarmUpCluster {
@@ -35,6 +37,11 @@ final class WarmUpCluster {
         USER_CANARY,
         PROMOTION
     }
+
+    /** The timeout of a call that meets a fault, and the length of a stall. */
+    static final Duration FAULT_TIMEOUT = Duration.ofMillis(120);
+
+    static final List<String> REPLICA_SUFFIXES = List.of("-0", "-1");
 
     private static final int PARTITION_COUNT = 8;
     private static final int SIGNATURES_PER_PARTITION = 2;
@@ -56,13 +63,13 @@ final class WarmUpCluster {
         topology =
                 new Topology(Revision.ZERO.incrementNumber(), partitions, Maps.toMap(partitions, _ -> RootWarmUp.NAME));
         leaves = partitions.stream()
-                .flatMap(partition ->
-                        Stream.of("-0", "-1").map(suffix -> new LeafEndpoint(partition + suffix, partition, address)))
+                .flatMap(partition -> REPLICA_SUFFIXES.stream()
+                        .map(suffix -> new LeafEndpoint(partition + suffix, partition, address)))
                 .toList();
     }
 
     /** The leaves listen on a loopback port until {@code eventLoops} is closed. */
-    static WarmUpCluster start(EventLoops eventLoops, WarmUpData data) {
+    static WarmUpCluster start(EventLoops eventLoops, WarmUpData data, Supplier<WarmUpFault> currentFault) {
         // Pairs of partitions share their signatures, so that a fan-out also reuses payloads.
         List<List<Signature>> signatures = Lists.partition(
                 Stream.generate(data::generateSignature)
@@ -74,7 +81,10 @@ final class WarmUpCluster {
             signaturesByPartition.put("p" + index, signatures.get(index % signatures.size()));
         }
         int port = LinkServer.listen(
-                eventLoops, HostAndPort.fromParts("127.0.0.1", 0), null, () -> new WarmUpLeaf(signaturesByPartition));
+                eventLoops,
+                HostAndPort.fromParts("127.0.0.1", 0),
+                null,
+                () -> new WarmUpLeaf(signaturesByPartition, currentFault));
         return new WarmUpCluster(data.getCatalog(), List.copyOf(signaturesByPartition.keySet()), "127.0.0.1:" + port);
     }
 

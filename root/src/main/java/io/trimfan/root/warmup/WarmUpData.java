@@ -12,12 +12,15 @@ import io.trimfan.core.row.Row;
 import io.trimfan.core.snapshot.InlineFeatures;
 import io.trimfan.resident.IndexBlock;
 import io.trimfan.resident.RowShape;
-import io.trimfan.resident.index.ResidentIndex;
 import io.trimfan.root.scoring.ScoreQuery;
+import io.trimfan.stream.IndexListener;
+import io.trimfan.transport.StreamPosition;
+import io.trimfan.transport.TablePosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,10 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A small catalog with every kind of feature, and random rows, signatures and queries over it. */
 final class WarmUpData {
+    /** That of a leaf which lacks the index's second batch. */
+    static final TablePosition LAGGING_POSITION = new TablePosition(createPosition(1), 0, 1);
+
     private static final int ROW_COUNT = 256;
     private static final int ENTITY_COUNT = 20_000;
     private static final int ABSENT_ID_INTERVAL = 500;
     private static final int INLINE_ID_INTERVAL = 100;
+
+    private static final int SECOND_BATCH_ID_INTERVAL = 7;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RandomValues values = new RandomValues(1, 0.9);
@@ -51,23 +59,36 @@ final class WarmUpData {
         return rows;
     }
 
-    /** Makes nearly all candidates resident, so that frames also have inline rows. */
-    void fillIndex(ResidentIndex index) {
+    /** Makes nearly all candidates resident, so that frames also have inline rows. Call it on the thread of {@code index}. */
+    void fillIndex(IndexListener index) {
         long[] ids = LongStream.range(0, ENTITY_COUNT)
                 .filter(id -> id % INLINE_ID_INTERVAL != 0)
                 .toArray();
+        index.onOrdinalCount(ENTITY_COUNT);
+        index.onEntries(createBlock(ids), 1);
+        index.onEntries(
+                createBlock(Arrays.stream(ids)
+                        .filter(id -> id % SECOND_BATCH_ID_INTERVAL == 0)
+                        .toArray()),
+                2);
+        // The synthetic rows never change, so the proof may outlast the warm-up.
+        index.onBatchEnd(new long[] {System.nanoTime() + Duration.ofHours(1).toNanos()}, createPosition(2));
+    }
+
+    private IndexBlock createBlock(long[] ids) {
         RowShape[] shapes = new RowShape[ids.length];
         Arrays.fill(shapes, new RowShape(candidateRows.getFirst().getLayouts()));
-        var _ = index.reserveOrdinals(ids.length);
-        index.applyBlock(new IndexBlock(
-                IntStream.range(0, ids.length).toArray(),
+        return new IndexBlock(
+                Arrays.stream(ids).mapToInt(Math::toIntExact).toArray(),
                 ids,
                 Arrays.stream(ids).map(id -> id % ROW_COUNT + 1).toArray(),
                 shapes,
                 new int[ids.length],
-                Arrays.stream(ids).map(_ -> IndexBlock.NEVER).toArray()));
-        // The synthetic rows never change, so the proof may outlast the warm-up.
-        index.applyProofs(new long[] {System.nanoTime() + Duration.ofHours(1).toNanos()});
+                Arrays.stream(ids).map(_ -> IndexBlock.NEVER).toArray());
+    }
+
+    private static StreamPosition createPosition(int lastBatch) {
+        return new StreamPosition(Map.of(1L, lastBatch));
     }
 
     Signature generateSignature() {
@@ -77,6 +98,10 @@ final class WarmUpData {
     }
 
     ScoreQuery generateQuery() {
+        return generateQuery(Duration.ofSeconds(10));
+    }
+
+    ScoreQuery generateQuery(Duration timeout) {
         int candidateCount = random.nextInt(1, random.nextInt(4) == 0 ? 1000 : 100);
         long[] candidateIds = random.doubles(candidateCount)
                 .mapToLong(exponent -> (long) Math.pow(ENTITY_COUNT, exponent))
@@ -95,7 +120,7 @@ final class WarmUpData {
                 random.nextInt(ENTITY_COUNT),
                 candidateIds,
                 inline.build(),
-                Duration.ofSeconds(10),
+                timeout,
                 List.of(),
                 List.of(),
                 // A quarter of the requests are ranked.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.trimfan.core.deployment.Canary;
 import io.trimfan.core.deployment.ClusterState;
 import io.trimfan.core.deployment.Deployment;
@@ -15,6 +16,7 @@ import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.engine.WorkerRuntime;
 import io.trimfan.root.fetch.RowSource;
 import io.trimfan.root.scoring.Permit;
+import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
 import io.trimfan.transport.netty.EventLoops;
 import io.trimfan.transport.netty.NettyConnector;
@@ -22,16 +24,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class WarmUpClusterTest {
     private final WarmUpData data = new WarmUpData();
+    private final MeterRegistry meterRegistry = Metrics.createRegistry();
 
     @Test
     void leavesFollowEveryCanaryModeARollbackAndAPromotion() {
         try (EventLoops eventLoops = new EventLoops("test", 1)) {
             ScoringEngine engine = createEngine(eventLoops);
-            WarmUpCluster cluster = WarmUpCluster.start(eventLoops, data);
+            WarmUpCluster cluster = WarmUpCluster.start(eventLoops, data, () -> WarmUpFault.NONE);
             engine.updateClusterState(cluster.getState());
             waitUntilVersionScores(engine, "1");
 
@@ -52,6 +56,39 @@ class WarmUpClusterTest {
         }
     }
 
+    @Test
+    void engineScoresAgainAfterEachFault() {
+        try (EventLoops eventLoops = new EventLoops("test", 1)) {
+            AtomicReference<WarmUpFault> fault = new AtomicReference<>(WarmUpFault.NONE);
+            ScoringEngine engine = createEngine(eventLoops);
+            engine.updateClusterState(
+                    WarmUpCluster.start(eventLoops, data, fault::get).getState());
+            waitUntilVersionScores(engine, "1");
+
+            for (WarmUpFault each : WarmUpFault.values()) {
+                fault.set(each);
+                ScoreResult result = scoreQuery(engine, data.generateQuery(WarmUpCluster.FAULT_TIMEOUT));
+                if (each == WarmUpFault.STALLED_LEAVES || each == WarmUpFault.SIGNATURE_MISMATCH) {
+                    assertThat(result.results()).as(each.name()).isEmpty();
+                }
+                fault.set(WarmUpFault.NONE);
+                waitUntilVersionScores(engine, "1");
+            }
+            assertThat(meterRegistry
+                            .get("trimfan.root.protocol.errors")
+                            .counter()
+                            .count())
+                    .isZero();
+        }
+    }
+
+    private static ScoreResult scoreQuery(ScoringEngine engine, ScoreQuery query) {
+        Permit permit = requireNonNull(engine.tryAdmit());
+        return engine.score(query, permit)
+                .whenComplete((_, _) -> permit.release())
+                .join();
+    }
+
     private ScoringEngine createEngine(EventLoops eventLoops) {
         return new ScoringEngine(
                 new EngineSettings(
@@ -69,7 +106,7 @@ class WarmUpClusterTest {
                         .toList(),
                 RowSource.ofScopes((scope, ids) -> CompletableFuture.completedFuture(data.findRows(scope, ids))),
                 () -> true,
-                Metrics.createRegistry());
+                meterRegistry);
     }
 
     /** Waits for a response that has every partition, and {@code version} in at least one. */
@@ -78,10 +115,7 @@ class WarmUpClusterTest {
                 .pollInterval(Duration.ofMillis(5))
                 .ignoreExceptions()
                 .untilAsserted(() -> {
-                    Permit permit = requireNonNull(engine.tryAdmit());
-                    ScoreResult result = engine.score(data.generateQuery(), permit)
-                            .whenComplete((_, _) -> permit.release())
-                            .join();
+                    ScoreResult result = scoreQuery(engine, data.generateQuery());
                     assertThat(result.missingPartitions()).isEmpty();
                     assertThat(result.results())
                             .anyMatch(partition -> partition.version().equals(version));
