@@ -20,12 +20,22 @@ A row of the same revision keeps its old batch, so no pass sends it to a leaf. T
 
 Roots get every entry again. Sending only the difference would make one root's freshness depend on another's memory, to save 0.3 GB per root.
 
-Two cases needed care:
+Three cases needed care:
 
 - A row may keep its old batch only until the table is first ready. A leaf that loaded afterwards would never get it.
 - A standby that follows the load sees a row arrive with a batch that it has passed. So it gets the content with every entry until its first whole batch.
+- A root knows only an upper bound on a row's batch. Random faults found, in one seed of 1,500, that a continued pass left such a row to the next pass, which a relay then sent without it. A pass now skips only changes of the present epoch.
+  4,300 seeds have passed since.
 
 Without any root's index, a table is replaced as a backlog, within the allowance. That deleted the leaf's second kind of load, its pace of 18 s, and the exception to promise 4.
+
+The reduced `publisher-faults.json` (1.2 million posts, 8 leaves, 480 requests/s, all on 6 cores), one run each:
+
+| | Reloading | Recovering |
+| --- | ---: | ---: |
+| Complete outside the outage | 97.7% | 100% |
+| Tables loaded during the traffic | 3.3 GB | 0 |
+| The keys' transfer | | 1.3 s |
 
 ## The standbys' chain
 
@@ -33,3 +43,14 @@ A table is valid up to its own position even while it loads, so a starting stand
 The leaves' tracker was not reused: it chooses among hundreds of sources by their rates, and here there are six. So a slow standby delays those behind it, and only one that sends nothing is bypassed.
 
 Forwarding only whole batches would have needed no partial pass. But where a link is slower than the store, each pass is longer than the previous one, and the last is stored and forwarded at every hop.
+
+Seven publishers with 1 million posts in SQLite shared 6 cores, and `tc` limited each one's outgoing traffic to 120 MB/s. One copy takes 10.6 s at that rate. The times are from the takeover, with two runs each:
+
+| | Active one ready, s | Last standby ready, s | Most that one sent, GB |
+| --- | ---: | ---: | ---: |
+| All from the active one, after its load | 2.2, 1.9 | 67.9, 67.1 | 7.6 |
+| A chain | 6.9, 4.6 | 26.4, 24.0 | 2.6 |
+| **A chain whose passes leave later changes to the next pass** | 5.9, 6.2 | 16.0, 15.2 | 1.5 |
+
+The first chain sent each row twice. Its first pass was meant to have only the listed IDs, but sent each ordinal's present content, and the second pass sent that again. Such an ordinal now travels empty, with its batch.
+The active publisher is slower here because six more JVMs work on its cores.

@@ -76,7 +76,11 @@ final class RandomFaultTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void subscribersConvergeAfterRestartsOfAllPublishers(long seed) {
+        minRelayedBatchBytes = seed % 2 == 0 ? 0 : Integer.MAX_VALUE;
         runFaults(seed, () -> {
+            while (cluster.tables.size() < 7) {
+                cluster.addRelayingTable(CLICKS, QUALITY);
+            }
             if (random.nextInt(3) == 0
                     && Stream.of(cluster.publishers).noneMatch(publisher -> publisher.node().crashed)) {
                 cluster.crashPublishers();

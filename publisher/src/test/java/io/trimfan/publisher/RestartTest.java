@@ -75,6 +75,41 @@ final class RestartTest {
         assertThat(table.rowCount).isEqualTo(ENTITY_COUNT + CHANGED_COUNT);
     }
 
+    /** The root gets both writes in one block, so the first one's rows are recovered with the second one's batch. */
+    @Test
+    void interruptedPassEndsWithAllOfItsRows() {
+        cluster.maxBlockOrdinalCount = ENTITY_COUNT;
+        loadSubscribers();
+        CheckedTable table = cluster.tables.getFirst();
+        Node root = cluster.indexes.getFirst().node;
+        table.subscription.setByteAllowance(0);
+        root.setPaused(true);
+        root.resetConnections();
+        cluster.network.runForMillis(500);
+        LongStream.range(0, CHANGED_COUNT).forEach(id -> cluster.store.writeGroups(id, NEVER, CONTENT));
+        cluster.network.runForMillis(1_000);
+        table.subscription.setByteAllowance(1);
+        cluster.network.runForMillis(500);
+        cluster.store.writeGroups(CHANGED_COUNT, NEVER, CONTENT);
+        cluster.network.runForMillis(1_000);
+        root.setPaused(false);
+        cluster.network.runForMillis(2_000);
+        int passBatch = table.subscription.getPosition().pass().findLastBatch();
+        assertThat(table.subscription.getPosition().baseBatch()).isLessThan(passBatch);
+        cluster.crashPublishers();
+        cluster.startPublishers();
+
+        for (int step = 0; step < 1_000 && table.subscription.getPosition().baseBatch() < passBatch; step++) {
+            table.subscription.setByteAllowance(1);
+            cluster.network.runForMillis(20);
+        }
+
+        assertThat(table.subscription.getPosition().baseBatch()).isEqualTo(passBatch);
+        assertThat(table.rowCount).isGreaterThanOrEqualTo(ENTITY_COUNT + CHANGED_COUNT);
+        table.subscription.setByteAllowance(RowStream.UNLIMITED_BYTES);
+        cluster.checkConvergence(2_000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recoveryContinuesAtAnotherRoot(boolean isSilent) {

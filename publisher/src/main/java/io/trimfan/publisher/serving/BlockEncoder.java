@@ -8,7 +8,7 @@ interface BlockEncoder {
     BatchIndex getBatches();
 
     /**
-     * Begins a block of a pass that ends at {@code passBatch}.
+     * Begins a block of a pass that leaves the changes after {@code passBatch} to the next one.
      *
      * @param knownBatch the subscriber has the content of every ordinal that has not changed after this batch
      */

@@ -259,7 +259,8 @@ final class PassSender implements FrameSink, SubscriptionSender {
     /** Returns the ordinal that follows the block. {@code sink} gets a table's frames. */
     private int encodeBlock(int knownBatch, long maxBytes, int endOrdinal, FrameSink sink) {
         rowSink = sink;
-        encoder.startBlock(knownBatch, position.passBatch(), link.getScheduler().getNanoTime());
+        encoder.startBlock(
+                knownBatch, selectLastSentBatch(), link.getScheduler().getNanoTime());
         int ordinal = findNextOrdinal(position.nextOrdinal());
         for (int count = 0;
                 ordinal < endOrdinal && count < settings.maxBlockOrdinalCount() && encoder.getSize() < maxBytes;
@@ -272,6 +273,22 @@ final class PassSender implements FrameSink, SubscriptionSender {
         }
         encoder.sendBlock();
         return Math.min(ordinal, endOrdinal);
+    }
+
+    /** Returns the batch after which an ordinal is left to the next pass. */
+    private int selectLastSentBatch() {
+        return switch (request.content()) {
+            case INDEX -> position.passBatch();
+            // A recovered row's batch is only an upper bound, so a relay that sends the next pass may take it for
+            // older.
+            case ROWS ->
+                Math.max(
+                        position.passBatch(),
+                        table.getReplication().getHistory().selectLatest().inheritedBatch());
+            // A standby must be able to take over after any pass with proofs.
+            case REPLICA -> Integer.MAX_VALUE;
+            case REPLICA_LOAD -> passProofs != null || hasEndedBatch ? Integer.MAX_VALUE : position.passBatch();
+        };
     }
 
     /** A pass that another connection began has no proofs here, and may have skipped forked ordinals, so another one follows. */

@@ -1,6 +1,7 @@
 package io.trimfan.publisher.serving;
 
 import io.trimfan.publisher.table.PublishedRowTable;
+import io.trimfan.publisher.table.RowState;
 import io.trimfan.resident.RowShape;
 import io.trimfan.stream.subscriber.BatchIndex;
 import io.trimfan.stream.wire.EntryWriter;
@@ -20,6 +21,7 @@ final class ReplicaEncoder implements BlockEncoder {
     private final EntryWriter entries = new EntryWriter();
     private final WireWriter frame = new WireWriter();
     private int knownBatch;
+    private int passBatch;
     private long nowNanos;
 
     ReplicaEncoder(PublishedRowTable table, FrameSink sink) {
@@ -34,7 +36,8 @@ final class ReplicaEncoder implements BlockEncoder {
     }
 
     @Override
-    public void startBlock(int newKnownBatch, int passBatch, long startNanos) {
+    public void startBlock(int newKnownBatch, int newPassBatch, long startNanos) {
+        passBatch = newPassBatch;
         knownBatch = newKnownBatch;
         nowNanos = startNanos;
     }
@@ -43,15 +46,17 @@ final class ReplicaEncoder implements BlockEncoder {
     public void addOrdinal(int ordinal, boolean isForked) {
         int stateBatch = getBatches().getBatch(ordinal);
         int contentBatch = table.getContentBatches().getBatch(ordinal);
-        boolean exists = ordinal < table.getOrdinalCount();
-        boolean hasContent = isForked || contentBatch > knownBatch;
+        // An ordinal of a later batch travels empty but with that batch, so a takeover voids it and the next pass fills
+        // it.
+        boolean exists = ordinal < table.getOrdinalCount() && stateBatch <= passBatch;
+        boolean hasContent = isForked || !exists || contentBatch > knownBatch;
         entries.startEntry(ordinal, stateBatch);
         WireWriter fields = entries.getFields()
-                .writeVarint(table.getState(ordinal).getCode())
+                .writeVarint((exists ? table.getState(ordinal) : RowState.EMPTY).getCode())
                 .writeVarint(stateBatch)
                 .writeBoolean(hasContent);
         if (hasContent) {
-            RowShape shape = table.findShape(ordinal);
+            RowShape shape = exists ? table.findShape(ordinal) : null;
             entries.writeKey(exists ? table.getId(ordinal) : 0, exists ? table.getRevision(ordinal) : 0);
             fields.writeVarint(contentBatch)
                     .writeVarint(shape == null ? ShapeCodec.NO_SHAPE : shapes.defineShape(shape));
