@@ -122,7 +122,7 @@ class StoreAccessTest {
 
     @Test
     void registryOutageDoesNotEndAccessDuringAnOnlineMove() throws IOException {
-        admin.recordPendingMove("source", "target", "trimfan://target", true);
+        admin.recordPendingMove("source", "target", "trimfan://target");
         StoreIdentity source = client.watchStoreIdentity(() -> "source");
         waitForAccess(source, READ_WRITE);
 
@@ -140,10 +140,10 @@ class StoreAccessTest {
 
     @Test
     void nodeThatStartsOnAStoreOfAMoveServesOnlyTheCurrentOne() {
-        admin.recordPendingMove("first", "second", "trimfan://second", true);
+        admin.recordPendingMove("first", "second", "trimfan://second");
         StoreIdentity early = client.watchStoreIdentity(() -> "second");
         waitForAccess(early, DENIED);
-        assertThatThrownBy(() -> admin.recordPendingMove("first", "third", "trimfan://third", false))
+        assertThatThrownBy(() -> admin.recordPendingMove("first", "third", "trimfan://third"))
                 .hasMessageContaining("has not ended");
 
         admin.recordFinishedMove("first", "second", "trimfan://second", List.of(1L));
@@ -154,9 +154,31 @@ class StoreAccessTest {
         StoreIdentity late = client.watchStoreIdentity(() -> "first");
         waitForAccess(late, StoreAccess.MOVED);
         assertThat(late.getRoute().lastMove())
-                .isEqualTo(new StoreMove(List.of("first", "second"), "third", "trimfan://third", true, List.of(2L)));
+                .isEqualTo(new StoreMove(List.of("first", "second"), "third", "trimfan://third", true, List.of(2L), 0));
         late.recordSwitch("third");
         assertThat(late.getAccess()).isEqualTo(READ_WRITE);
+    }
+
+    @Test
+    void abandonmentKeepsAMoveThatWasRecordedOrConfirmedSinceItsRead() {
+        admin.recordPendingMove("first", "second", "trimfan://second");
+        StoreMove superseded = readPendingMove();
+        admin.recordPendingMove("first", "second", "trimfan://second");
+        assertThat(admin.forgetPendingMove(superseded)).isFalse();
+
+        StoreMove unclaimed = readPendingMove();
+        admin.confirmPendingMove("second", false);
+        assertThat(admin.forgetPendingMove(unclaimed)).isFalse();
+
+        StoreMove claimed = readPendingMove();
+        assertThat(admin.forgetPendingMove(claimed)).isTrue();
+        assertThat(admin.forgetPendingMove(claimed)).isTrue();
+        assertThatThrownBy(() -> admin.confirmPendingMove("second", true)).hasMessageContaining("abandoned");
+        assertThat(admin.findRecord()).contains(StoreRecord.of("first"));
+    }
+
+    private StoreMove readPendingMove() {
+        return admin.findRecord().map(StoreRecord::pendingMove).orElseThrow();
     }
 
     @Test
@@ -169,7 +191,7 @@ class StoreAccessTest {
         waitForAccess(copy, READ_ONLY);
 
         assertThat(copy.getRoute().lastMove())
-                .isEqualTo(new StoreMove(List.of("second"), "third", "trimfan://third", true, List.of(2L)));
+                .isEqualTo(new StoreMove(List.of("second"), "third", "trimfan://third", true, List.of(2L), 0));
     }
 
     @Test

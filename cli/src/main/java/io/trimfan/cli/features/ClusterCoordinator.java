@@ -25,8 +25,13 @@ record ClusterCoordinator(
         @Nullable Step suspensionStep)
         implements MoveCoordinator {
     @Override
-    public void recordPendingMove(boolean verified) {
-        new StoreRecordAdmin(registry).recordPendingMove(sourceId, targetId, targetUri, verified);
+    public void recordPendingMove() {
+        new StoreRecordAdmin(registry).recordPendingMove(sourceId, targetId, targetUri);
+    }
+
+    @Override
+    public void confirmPendingMove(boolean verified) {
+        new StoreRecordAdmin(registry).confirmPendingMove(targetId, verified);
     }
 
     @Override

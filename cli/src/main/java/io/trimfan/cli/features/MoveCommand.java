@@ -1,8 +1,10 @@
 package io.trimfan.cli.features;
 
+import com.google.common.primitives.Booleans;
 import io.trimfan.cli.option.ClusterOption;
 import io.trimfan.cli.option.OutputOption;
 import io.trimfan.core.TrimfanException;
+import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.deployment.StoreMove;
 import io.trimfan.core.deployment.StoreRoute;
 import io.trimfan.registry.RegistryClient;
@@ -12,6 +14,7 @@ import io.trimfan.store.StoreBackends;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreUri;
 import io.trimfan.store.move.MoveCoordinator;
+import io.trimfan.store.move.MoveRecovery;
 import io.trimfan.store.move.OnlineMove;
 import io.trimfan.store.replicated.ReplicatedBackend;
 import io.trimfan.store.replicated.ReplicatedUri;
@@ -44,6 +47,9 @@ final class MoveCommand implements Runnable {
     @Option(names = "--abandon", description = "Give up the unfinished move, and keep the current store.")
     private boolean isAbandonment;
 
+    @Option(names = "--source-lost", description = "End a decided move whose source will never run again.")
+    private boolean isSourceLost;
+
     @Option(
             names = "--rows-per-second",
             paramLabel = "N",
@@ -70,21 +76,26 @@ final class MoveCommand implements Runnable {
     public void run() {
         checkOptions();
         try (RegistryClient registry = cluster.connectRegistry()) {
-            StoreRoute route = new StoreRecordAdmin(registry)
-                    .findRecord()
-                    .map(StoreRecord::toRoute)
-                    .orElse(StoreRoute.NONE);
-            if (targetUri == null) {
-                abandonMove(registry, route);
+            if (targetUri != null) {
+                moveStore(registry, readRoute(registry), targetUri);
+            } else if (isAbandonment) {
+                abandonMove(registry);
             } else {
-                moveStore(registry, route, targetUri);
+                finishWithoutSource(registry);
             }
         }
     }
 
+    private static StoreRoute readRoute(RegistryClient registry) {
+        return new StoreRecordAdmin(registry)
+                .findRecord()
+                .map(StoreRecord::toRoute)
+                .orElse(StoreRoute.NONE);
+    }
+
     private void checkOptions() {
-        if (isAbandonment == (targetUri != null)) {
-            throw TrimfanException.invalidArgument("pass either --to or --abandon");
+        if (Booleans.countTrue(targetUri != null, isAbandonment, isSourceLost) != 1) {
+            throw TrimfanException.invalidArgument("pass exactly one of --to, --abandon and --source-lost");
         }
         if (targetUri != null && !targetUri.startsWith(ReplicatedUri.PREFIX)) {
             throw TrimfanException.invalidArgument(
@@ -140,23 +151,76 @@ final class MoveCommand implements Runnable {
         }
     }
 
-    private void abandonMove(RegistryClient registry, StoreRoute route) {
+    private void abandonMove(RegistryClient registry) {
+        StoreRoute route;
+        do {
+            route = readRoute(registry);
+            removeMarks(route);
+        } while (route.pendingMove() != null && !new StoreRecordAdmin(registry).forgetPendingMove(route.pendingMove()));
+        boolean isAbandoned = route.pendingMove() != null;
+        output.printResult(
+                Map.of("abandoned", isAbandoned),
+                () -> output.printLine("%s", isAbandoned ? "Abandoned the move." : "No move is in progress."));
+    }
+
+    private void removeMarks(StoreRoute route) {
         StoreMove move = route.pendingMove();
         try (StoreBackend source = openSource(route)) {
-            OnlineMove.abandonMove(source.getMoveAccess());
-            new StoreRecordAdmin(registry).forgetPendingMove(source.fetchStoreId());
+            if (move != null && !source.fetchStoreId().equals(move.sourceIds().getLast())) {
+                throw TrimfanException.invalidArgument(
+                        "the store in cluster.yaml is %s, expected the move's source %s",
+                        source.fetchStoreId(), move.sourceIds().getLast());
+            }
+            MoveRecovery.abandonMove(source.getMoveAccess());
             if (move != null) {
                 try (ReplicatedBackend target = openTarget(move.targetUri())) {
-                    OnlineMove.closeTarget(source.getMoveAccess(), target.getMoveAccess());
+                    MoveRecovery.closeTarget(source.getMoveAccess(), target.getMoveAccess(), move.computeMoveId());
                 } catch (TrimfanException e) {
                     cluster.printWarning("the target may still serve its outdated rows to commands, so delete it: "
                             + e.getMessage());
                 }
             }
         }
+    }
+
+    private void finishWithoutSource(RegistryClient registry) {
+        StoreRoute route = readRoute(registry);
+        StoreMove move = route.pendingMove();
+        if (move == null) {
+            throw new TrimfanException(Code.FAILED_PRECONDITION, "no move is in progress");
+        }
+        String sourceId = move.sourceIds().getLast();
+        if (isSourceRunning(route, sourceId)) {
+            throw new TrimfanException(
+                    Code.FAILED_PRECONDITION,
+                    "the move's source still answers; repeat the move with --to, or stop all of the source's nodes for good");
+        }
+        try (ReplicatedBackend target = openTarget(move.targetUri())) {
+            new StoreRecordAdmin(registry)
+                    .recordFinishedMove(
+                            sourceId,
+                            move.targetId(),
+                            move.targetUri(),
+                            MoveRecovery.activateWithoutSource(target, move.computeMoveId()));
+        }
         output.printResult(
-                Map.of("abandoned", move != null),
-                () -> output.printLine("%s", move == null ? "No move is in progress." : "Abandoned the move."));
+                new OnlineMove.Summary(0, 0, 0),
+                () -> output.printLine("The target takes the writes. Never start the old store again."));
+    }
+
+    private boolean isSourceRunning(StoreRoute route, String sourceId) {
+        StoreMove lastMove = route.lastMove();
+        String uri = lastMove != null ? lastMove.targetUri() : cluster.readStoreUri();
+        try (StoreBackend source =
+                StoreBackends.openBackend(StoreUri.checkExists(uri), cluster.loadCredentials(), null)) {
+            return source.fetchStoreId().equals(sourceId);
+        } catch (TrimfanException e) {
+            // The second code is that of a missing SQLite file.
+            if (e.getCode() != Code.UNAVAILABLE && e.getCode() != Code.INVALID_ARGUMENT) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private ReplicatedBackend openTarget(String uri) {

@@ -36,6 +36,9 @@ public record MoveMark(
     public static final String FILLING_MESSAGE =
             "the feature store is the target of an unfinished `trimfan features move`, so it may lack rows";
 
+    public static final String TAKEOVER_MESSAGE =
+            "another `trimfan features move` has taken over or abandoned this move";
+
     /** The ordinals are stored, and replace-entities.lua names two of them. */
     public enum Phase {
         NONE,

@@ -10,9 +10,15 @@ import java.util.List;
  * @param sourceIds the IDs of the stores that the rows have been in, oldest first. The last is this move's source.
  * @param verified whether the target has been verified, so that nodes should connect to it
  * @param targetIndexes once the move has ended, see {@link io.trimfan.core.change.MoveMark#targetIndexes}
+ * @param revision random for each write of a pending move, so that an abandonment notices a later one. It is 0 once the move has ended.
  */
 public record StoreMove(
-        List<String> sourceIds, String targetId, String targetUri, boolean verified, List<Long> targetIndexes) {
+        List<String> sourceIds,
+        String targetId,
+        String targetUri,
+        boolean verified,
+        List<Long> targetIndexes,
+        long revision) {
     public long computeMoveId() {
         return MoveMark.computeMoveId(sourceIds.getLast(), targetId);
     }
@@ -23,7 +29,8 @@ public record StoreMove(
                 targetId,
                 targetUri,
                 verified,
-                targetIndexes);
+                targetIndexes,
+                revision);
     }
 
     public boolean includesStore(String storeId) {

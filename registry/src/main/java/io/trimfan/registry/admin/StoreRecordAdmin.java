@@ -3,6 +3,7 @@ package io.trimfan.registry.admin;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.TrimfanException.Code;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.StoreMove;
 import io.trimfan.registry.RegistryClient;
@@ -11,6 +12,7 @@ import io.trimfan.registry.storage.StoreRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** Reads and changes the {@link StoreRecord}. Every change is safe to repeat. */
@@ -89,7 +91,7 @@ public final class StoreRecordAdmin {
     }
 
     /** Records an online move that has not ended. Throws unless the source is the cluster's store, and has no other move or copy. */
-    public void recordPendingMove(String sourceId, String targetId, String targetUri, boolean verified) {
+    public void recordPendingMove(String sourceId, String targetId, String targetUri) {
         session.runTransaction(transaction -> {
             StoreRecord record = Objects.requireNonNullElse(transaction.findStoreRecord(), StoreRecord.of(sourceId));
             checkSource(record, sourceId);
@@ -106,10 +108,32 @@ public final class StoreRecordAdmin {
                         "the registry records the copy %s; run 'trimfan admin switch-store' or 'trimfan admin resume-store-writes' first",
                         record.copyId());
             }
-            transaction.putStoreRecord(record.withPendingMove(
-                    new StoreMove(listSourceIds(record), targetId, targetUri, verified, List.of())));
+            transaction.putStoreRecord(addPendingMove(record, targetId, targetUri, false));
             return true;
         });
+    }
+
+    /** Gives the pending move a new revision. Throws if it has been forgotten. */
+    public void confirmPendingMove(String targetId, boolean verified) {
+        session.runTransaction(transaction -> {
+            StoreRecord record = transaction.findStoreRecord();
+            StoreMove move = record == null ? null : record.pendingMove();
+            if (record == null || move == null || !move.targetId().equals(targetId)) {
+                throw new TrimfanException(Code.FAILED_PRECONDITION, "%s", MoveMark.TAKEOVER_MESSAGE);
+            }
+            transaction.putStoreRecord(addPendingMove(record, targetId, move.targetUri(), verified));
+            return true;
+        });
+    }
+
+    private static StoreRecord addPendingMove(StoreRecord record, String targetId, String targetUri, boolean verified) {
+        return record.withPendingMove(new StoreMove(
+                listSourceIds(record),
+                targetId,
+                targetUri,
+                verified,
+                List.of(),
+                ThreadLocalRandom.current().nextLong()));
     }
 
     /** Makes the target of a decided move the cluster's store. */
@@ -121,20 +145,28 @@ public final class StoreRecordAdmin {
                 transaction.putStoreRecord(new StoreRecord(
                         targetId,
                         null,
-                        new StoreMove(listSourceIds(record), targetId, targetUri, true, targetIndexes),
+                        new StoreMove(listSourceIds(record), targetId, targetUri, true, targetIndexes, 0),
                         null));
             }
             return true;
         });
     }
 
-    /** Forgets the pending move from {@code sourceId}, which must no longer be able to end. */
-    public void forgetPendingMove(String sourceId) {
-        session.runTransaction(transaction -> {
+    /**
+     * Forgets {@code move}, which was read before its marks were removed. Returns false, and changes nothing, if a command has
+     * recorded a move since, because that one may still end.
+     */
+    public boolean forgetPendingMove(StoreMove move) {
+        return session.runTransaction(transaction -> {
             StoreRecord record = transaction.findStoreRecord();
-            if (record != null && record.storeId().equals(sourceId)) {
-                transaction.putStoreRecord(record.withPendingMove(null));
+            if (record == null || record.pendingMove() == null) {
+                return record == null
+                        || record.storeId().equals(move.sourceIds().getLast());
             }
+            if (!move.equals(record.pendingMove())) {
+                return false;
+            }
+            transaction.putStoreRecord(record.withPendingMove(null));
             return true;
         });
     }

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.trimfan.core.catalog.FeatureGroup;
 import io.trimfan.core.change.EntityChange;
 import io.trimfan.core.change.EntityKey;
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.feature.Feature;
 import io.trimfan.core.feature.Scope;
@@ -18,13 +19,17 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.core.row.GroupLayout;
 import io.trimfan.core.row.PackedGroup;
 import io.trimfan.core.value.FeatureValue;
+import io.trimfan.node.Credentials;
 import io.trimfan.store.EntityDeletion;
 import io.trimfan.store.EntityEvent;
 import io.trimfan.store.EntityUpdate;
 import io.trimfan.store.EntityWrite;
 import io.trimfan.store.FeatureStore;
 import io.trimfan.store.RecordingListener;
+import io.trimfan.store.StoreBackends;
 import io.trimfan.store.backend.IdPage;
+import io.trimfan.store.backend.MoveAccess;
+import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.backend.StoreScan;
 import io.trimfan.store.move.MoveCoordinator.Step;
 import io.trimfan.store.valkey.ValkeyServer;
@@ -210,6 +215,46 @@ class OnlineMoveTest {
             assertThatThrownBy(() -> fetchRevisions(target, listIds())).hasMessageContaining("unfinished");
         }
         assertThat(move.hasPendingMove()).isFalse();
+    }
+
+    @Test
+    void runThatHasNotNoticedItsAbandonmentCannotOpenItsTarget() throws IOException {
+        String targetUri = startStore("target", 1);
+        TestMove move = createMove(startSource("sqlite"), targetUri);
+        move.runMoveUntilKilled(Step.COPIED);
+        try (StoreBackend targetStore = StoreBackends.openBackend(targetUri, Credentials.NONE, null)) {
+            MoveAccess target = targetStore.getMoveAccess();
+            target.replaceMark(0, MoveMark.NONE, MoveMark.NONE);
+            MoveMark filling = target.readMark(0);
+
+            move.abandonMove();
+
+            // This is the run's next step after its verification.
+            assertThat(target.replaceMark(0, filling, filling.withPhase(MoveMark.Phase.FILLED)))
+                    .isFalse();
+            assertThat(target.readMark(0).ownerId()).isNotEqualTo(filling.ownerId());
+        }
+    }
+
+    @Test
+    void targetTakesWritesAfterTheSourceIsLostAtTheDecision() throws IOException {
+        TestStore source = new TestStore(directory.resolve("source"), 1);
+        closer.register(source::close);
+        source.startAll();
+        TestMove move = createMove(source.getUri(), startStore("target", 1));
+        FeatureStore store = move.startNode().store;
+        long[] revisions = writeAll(store, 1).join();
+        move.runMoveUntilKilled(Step.COPIED);
+        assertThatThrownBy(move::finishWithoutSource).hasMessageContaining("not been verified");
+        move.runMoveUntilKilled(Step.DECIDED);
+        source.stopNodes(1);
+
+        move.finishWithoutSource();
+
+        await().atMost(TestStore.TIMEOUT).until(store::fetchStoreId, move.getTargetId()::equals);
+        assertThat(fetchRevisions(store, listIds())).isEqualTo(revisions);
+        long[] newRevisions = writeAll(store, 2).join();
+        assertThat(fetchRevisions(store, listIds())).isEqualTo(newRevisions);
     }
 
     @Test

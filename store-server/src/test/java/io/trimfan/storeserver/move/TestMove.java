@@ -2,6 +2,7 @@ package io.trimfan.storeserver.move;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.trimfan.core.change.MoveMark;
 import io.trimfan.core.deployment.StoreAccess;
 import io.trimfan.core.deployment.StoreIdentity;
 import io.trimfan.core.deployment.StoreMove;
@@ -12,6 +13,7 @@ import io.trimfan.store.StoreBackends;
 import io.trimfan.store.backend.StoreBackend;
 import io.trimfan.store.move.MoveCoordinator;
 import io.trimfan.store.move.MoveCoordinator.Step;
+import io.trimfan.store.move.MoveRecovery;
 import io.trimfan.store.move.OnlineMove;
 import io.trimfan.store.replicated.ReplicatedBackend;
 import io.trimfan.store.replicated.ReplicatedUri;
@@ -61,7 +63,12 @@ final class TestMove implements MoveCoordinator {
             StoreMove move = Objects.requireNonNull(laterMove.route.lastMove());
             lastReadRoute = new StoreRoute(
                     new StoreMove(
-                            List.of(sourceId, targetId), move.targetId(), move.targetUri(), true, move.targetIndexes()),
+                            List.of(sourceId, targetId),
+                            move.targetId(),
+                            move.targetUri(),
+                            true,
+                            move.targetIndexes(),
+                            0),
                     null);
             routeListener.run();
         }
@@ -124,9 +131,17 @@ final class TestMove implements MoveCoordinator {
     void abandonMove() {
         try (StoreBackend source = StoreBackends.openBackend(sourceUri, Credentials.NONE, null);
                 StoreBackend target = StoreBackends.openBackend(targetUri, Credentials.NONE, null)) {
-            OnlineMove.abandonMove(source.getMoveAccess());
+            MoveRecovery.abandonMove(source.getMoveAccess());
+            MoveRecovery.closeTarget(
+                    source.getMoveAccess(), target.getMoveAccess(), MoveMark.computeMoveId(sourceId, targetId));
             setRoute(StoreRoute.NONE);
-            OnlineMove.closeTarget(source.getMoveAccess(), target.getMoveAccess());
+        }
+    }
+
+    void finishWithoutSource() {
+        try (ReplicatedBackend target =
+                ReplicatedBackend.open(ReplicatedUri.parse(targetUri), Credentials.NONE, null)) {
+            recordFinishedMove(MoveRecovery.activateWithoutSource(target, MoveMark.computeMoveId(sourceId, targetId)));
         }
     }
 
@@ -136,8 +151,13 @@ final class TestMove implements MoveCoordinator {
     }
 
     @Override
-    public void recordPendingMove(boolean verified) {
-        setRoute(new StoreRoute(null, new StoreMove(List.of(sourceId), targetId, targetUri, verified, List.of())));
+    public void recordPendingMove() {
+        confirmPendingMove(false);
+    }
+
+    @Override
+    public void confirmPendingMove(boolean verified) {
+        setRoute(new StoreRoute(null, new StoreMove(List.of(sourceId), targetId, targetUri, verified, List.of(), 0)));
     }
 
     @Override
@@ -150,7 +170,7 @@ final class TestMove implements MoveCoordinator {
 
     @Override
     public void recordFinishedMove(List<Long> targetIndexes) {
-        setRoute(new StoreRoute(new StoreMove(List.of(sourceId), targetId, targetUri, true, targetIndexes), null));
+        setRoute(new StoreRoute(new StoreMove(List.of(sourceId), targetId, targetUri, true, targetIndexes, 0), null));
     }
 
     @Override

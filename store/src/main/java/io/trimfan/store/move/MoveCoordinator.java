@@ -17,8 +17,14 @@ public interface MoveCoordinator {
         ACTIVATED
     }
 
-    /** Tells the cluster's nodes of the target, or throws if the move must not start. With {@code verified}, they connect to it. */
-    void recordPendingMove(boolean verified);
+    /** Tells the cluster's nodes of the target, or throws if the move must not start. */
+    void recordPendingMove();
+
+    /**
+     * Keeps the record from an abandonment that has not seen this run's marks, or throws if one has removed it. With {@code verified},
+     * the nodes connect to the target.
+     */
+    void confirmPendingMove(boolean verified);
 
     /** Describes each node that has not connected to the target. */
     List<String> listUnpreparedNodes();

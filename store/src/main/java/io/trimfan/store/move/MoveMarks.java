@@ -66,8 +66,7 @@ final class MoveMarks {
     }
 
     static TrimfanException createTakeoverFailure() {
-        return new TrimfanException(
-                Code.FAILED_PRECONDITION, "another `trimfan features move` has taken over or abandoned this move");
+        return new TrimfanException(Code.FAILED_PRECONDITION, "%s", MoveMark.TAKEOVER_MESSAGE);
     }
 
     /** Throws unless each shard is of this move, or is new and empty. */
@@ -119,7 +118,7 @@ final class MoveMarks {
         return marks;
     }
 
-    /** Throws if the move has been abandoned or taken over. An abandonment leaves this command the owner of the target. */
+    /** Throws if the move has been abandoned or taken over. An abandonment may not have reached the target. */
     void checkSourceOwned() {
         checkOwned(SourceFollower.retryOperation(() -> readMarks(source)));
     }

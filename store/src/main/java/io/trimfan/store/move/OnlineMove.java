@@ -79,8 +79,9 @@ public final class OnlineMove {
         }
         sourceMarks.forEach(OnlineMove::checkSourceMark);
         marks.checkTarget(targetMarks);
-        coordinator.recordPendingMove(false);
+        coordinator.recordPendingMove();
         marks.claimStores(sourceMarks, targetMarks);
+        coordinator.confirmPendingMove(false);
         coordinator.reportStep(Step.CLAIMED);
         try (EntityCopier copier = new EntityCopier(sourceStore, targetStore)) {
             finishMove(decideMove(copier));
@@ -89,47 +90,22 @@ public final class OnlineMove {
                     copier.getCopiedBytes(),
                     pauseStopwatch.elapsed().toMillis());
         } catch (TrimfanException e) {
+            // The target refuses every client but its owner.
+            String cause = String.valueOf(e.getMessage()).endsWith(MoveMark.FILLING_MESSAGE)
+                    ? MoveMark.TAKEOVER_MESSAGE + ": " + e.getMessage()
+                    : e.getMessage();
             throw new TrimfanException(
-                    e.getCode(), e, "%s. Repeat the command to resume the move, or pass --abandon", e.getMessage());
+                    e.getCode(), e, "%s. Repeat the command to resume the move, or pass --abandon", cause);
         }
     }
 
-    private static void checkSourceMark(MoveMark mark) {
+    static void checkSourceMark(MoveMark mark) {
         if (mark.phase() == Phase.MOVED) {
             throw MoveMark.createMovedRefusal();
         }
         if (mark.isUnfinishedTarget()) {
             throw new TrimfanException(Code.FAILED_PRECONDITION, "%s", MoveMark.FILLING_MESSAGE);
         }
-    }
-
-    /** Makes sure that no run of a move from {@code source} can end it. Throws if one has decided it. */
-    public static void abandonMove(MoveAccess source) {
-        List<MoveMark> sourceMarks = MoveMarks.readUnpausedMarks(source);
-        if (sourceMarks.getFirst().phase() == Phase.MOVED) {
-            throw new TrimfanException(
-                    Code.FAILED_PRECONDITION,
-                    "the move is decided, and its target may have taken writes; repeat it without --abandon to end it");
-        }
-        sourceMarks.forEach(OnlineMove::checkSourceMark);
-        if (sourceMarks.stream().anyMatch(mark -> mark.phase() == Phase.COPYING)) {
-            MoveMarks.replaceMarks(source, sourceMarks, MoveMark.NONE);
-        }
-    }
-
-    /** Stops the reads of an abandoned move's target, whose rows become outdated. */
-    public static void closeTarget(MoveAccess source, MoveAccess target) {
-        List<MoveMark> targetMarks = MoveMarks.readMarks(target);
-        // A later run changes the source's first mark before any of the target.
-        if (MoveMarks.readMarks(source).getFirst().phase() != Phase.NONE) {
-            return;
-        }
-        MoveProtocol.runOnShards(0, target.getShardCount(), shard -> {
-            MoveMark mark = targetMarks.get(shard);
-            if (mark.phase() == Phase.FILLED) {
-                target.replaceMark(shard, mark, mark.withPhase(Phase.FILLING));
-            }
-        });
     }
 
     /** Returns the mark {@code MOVED} of the source's first shard. */
@@ -174,7 +150,7 @@ public final class OnlineMove {
                     "Repaired %d entities, so the stores are compared again.".formatted(differenceCount));
         }
         marks.markTargetFilled();
-        coordinator.recordPendingMove(true);
+        coordinator.confirmPendingMove(true);
         coordinator.reportStep(Step.VERIFIED);
     }
 
