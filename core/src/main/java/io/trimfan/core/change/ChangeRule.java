@@ -3,7 +3,6 @@ package io.trimfan.core.change;
 import static io.trimfan.core.TrimfanException.invalidArgument;
 import static java.util.Objects.requireNonNullElseGet;
 
-import com.google.common.collect.Sets;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.core.row.GroupLayout;
@@ -143,12 +142,12 @@ public final class ChangeRule {
         Set<String> changedGroups = row.findChangedGroups(previousRow);
         if (entity.metadata().length > 0) {
             // A root caches a group's expiry time with its values.
-            Set<String> shortenedGroups = tryDecode(() -> EntityMetadata.decode(entity.metadata())
-                    .findGroupsThatExpireEarlier(EntityMetadata.decode(previous.metadata())));
+            Set<String> shortenedGroups =
+                    tryDecode(() -> EntityMetadata.findGroupsThatExpireEarlier(entity.metadata(), previous.metadata()));
             if (shortenedGroups == null) {
                 return RowTransition.ofUnspecified(key);
             }
-            changedGroups = Sets.union(changedGroups, shortenedGroups);
+            changedGroups.addAll(shortenedGroups);
         }
         return new RowTransition(key, previousRow.getRevision(), row.getRevision(), changedGroups);
     }
@@ -171,12 +170,13 @@ public final class ChangeRule {
 
     /** Returns the end of {@link LiveRow#ttlMillis}. Malformed metadata fails only the entity's writes. */
     private static long getVisibleExpiryMillis(StoredEntity entity) {
-        EntityMetadata metadata =
-                entity.metadata().length > 0 ? tryDecode(() -> EntityMetadata.decode(entity.metadata())) : null;
-        if (metadata == null) {
+        if (entity.metadata().length == 0) {
             return StoredEntity.NEVER;
         }
-        return entity.hasRow() ? metadata.getGroupExpiryMillis() : metadata.getDeletionExpiryMillis();
+        Long expiryMillis = tryDecode(() -> entity.hasRow()
+                ? EntityMetadata.readGroupExpiryMillis(entity.metadata())
+                : EntityMetadata.decode(entity.metadata()).getDeletionExpiryMillis());
+        return expiryMillis == null ? StoredEntity.NEVER : expiryMillis;
     }
 
     private Result applyEvent(StoredEntity previous, EntityChange change, long commitMillis) {

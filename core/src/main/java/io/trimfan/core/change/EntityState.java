@@ -60,12 +60,14 @@ final class EntityState {
             row.copyGroups().forEach(group -> groupsByName.put(getName(group.layout()), group));
         }
         // In this order, the result is the same whether one change removes the groups or several do.
-        metadata.timesByGroup.entrySet().stream()
-                .filter(entry -> entry.getValue().expiryMillis <= commitMillis)
-                .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
-                .sorted(Comparator.comparingLong(entry -> entry.getValue().expiryMillis))
-                .toList()
-                .forEach(entry -> expireGroup(entry.getKey(), entry.getValue()));
+        List<Map.Entry<String, GroupTimes>> expired = new ArrayList<>();
+        metadata.timesByGroup.forEach((groupName, times) -> {
+            if (times.expiryMillis <= commitMillis) {
+                expired.add(Map.entry(groupName, times));
+            }
+        });
+        expired.sort(Comparator.comparingLong(entry -> entry.getValue().expiryMillis));
+        expired.forEach(entry -> expireGroup(entry.getKey(), entry.getValue()));
     }
 
     private void expireGroup(String groupName, GroupTimes times) {
@@ -201,7 +203,7 @@ final class EntityState {
      * from bounded state, so the result would depend on the order of arrival. See journal/bugs/k22-update-before-its-write.md.
      */
     ChangeResult applyUpdate(long newRevision, List<FeatureAssignment> assignments, long eventMillis) {
-        if (!splitsUpdates || eventMillis == NO_TIME || assignments.isEmpty()) {
+        if (!splitsUpdates || eventMillis == NO_TIME || assignments.size() <= 1) {
             return ChangeResult.of(applyAllOrNone(newRevision, assignments, eventMillis));
         }
         Map<Long, ChangeOutcome> outcomesByLayoutId = new LinkedHashMap<>();
@@ -316,11 +318,12 @@ final class EntityState {
                 && outlivedGroupNames.contains(getName(assignments.getFirst().layout()))) {
             return ChangeOutcome.STALE_EVENT;
         }
-        Set<String> missingGroups = assignments.stream()
-                .map(FeatureAssignment::layout)
-                .filter(layout -> !hasGroup(layout))
-                .map(EntityState::getName)
-                .collect(Collectors.toSet());
+        Set<String> missingGroups = new HashSet<>();
+        for (FeatureAssignment assignment : assignments) {
+            if (!hasGroup(assignment.layout())) {
+                missingGroups.add(getName(assignment.layout()));
+            }
+        }
         if (assignments.isEmpty() || !missingGroups.isEmpty()) {
             if (!isVersion1 && eventMillis != NO_TIME) {
                 heldUpdates.addUpdate(eventMillis, assignments, missingGroups);
@@ -337,9 +340,8 @@ final class EntityState {
 
     /** Applies the assignments that have no newer event, and returns their number. Changes nothing if it throws. */
     private int assignFeatures(List<FeatureAssignment> assignments, long eventMillis) {
-        List<FeatureAssignment> newest = assignments.stream()
-                .filter(assignment -> !isBefore(eventMillis, getMinAssignmentMillis(assignment)))
-                .toList();
+        List<FeatureAssignment> newest = new ArrayList<>(assignments);
+        newest.removeIf(assignment -> isBefore(eventMillis, getMinAssignmentMillis(assignment)));
         Map<GroupLayout, Map<String, FeatureValue>> valuesByLayout = new HashMap<>();
         newest.forEach(assignment -> valuesByLayout
                 .computeIfAbsent(assignment.layout(), _ -> new HashMap<>())
@@ -406,7 +408,7 @@ final class EntityState {
         if (!groupsByName.isEmpty()) {
             return new StoredEntity(RowFormat.encode(revision, List.copyOf(groupsByName.values())), metadata.encode());
         }
-        return metadata.getExpiryMillis(false) <= commitMillis
+        return metadata.getTombstoneExpiryMillis() <= commitMillis
                 ? StoredEntity.ABSENT
                 : new StoredEntity(StoredEntity.ABSENT.row(), metadata.encode());
     }
@@ -417,11 +419,10 @@ final class EntityState {
      */
     private PackedGroup replaceValues(GroupLayout layout, Map<String, FeatureValue> newValues) {
         PackedGroup group = requireNonNull(groupsByName.get(getName(layout)));
-        Map<String, FeatureValue> values = new HashMap<>(group.toValues());
         if (layout.equals(group.layout())) {
-            values.putAll(newValues);
-            return PackedGroup.of(layout, values);
+            return group.withValues(newValues);
         }
+        Map<String, FeatureValue> values = group.toValues();
         boolean fitsLayout = true;
         for (int index = 0; index < layout.getFeatures().size(); index++) {
             Feature feature = layout.getFeatures().get(index);

@@ -197,6 +197,9 @@ final class HeldUpdates {
 
     /** Removes and returns, oldest first, the updates that can apply to a row with the layouts of {@code layoutResolver}. */
     List<ReleasedUpdate> releaseUpdates(LongFunction<@Nullable GroupLayout> layoutResolver) {
+        if (updates.isEmpty()) {
+            return List.of();
+        }
         List<Update> released = updates.stream()
                 .filter(update -> update.missingGroups.isEmpty()
                         && update.assignments.keySet().stream()

@@ -77,7 +77,12 @@ public record StoredEntity(byte[] row, byte[] metadata) {
 
     /** Returns the first time at which {@link EntityChange#ofExpiry} changes this entity, or {@link #NEVER}. */
     public long getExpiryMillis() {
-        return metadata.length == 0 ? NEVER : EntityMetadata.decode(metadata).getExpiryMillis(hasRow());
+        if (metadata.length == 0) {
+            return NEVER;
+        }
+        return hasRow()
+                ? EntityMetadata.readExpiryMillis(metadata)
+                : EntityMetadata.decode(metadata).getTombstoneExpiryMillis();
     }
 
     /** Omits what an expiry stores only from rule version 3 on, so that copies that different versions have swept are equal. */

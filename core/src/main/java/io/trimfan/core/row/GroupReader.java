@@ -27,7 +27,8 @@ public final class GroupReader implements ColumnSource {
     public GroupReader(GroupLayout layout) {
         this.layout = layout;
         offsets = layout.fixedOffsets.clone();
-        sizes = Arrays.stream(layout.features).mapToInt(Feature::getValueSize).toArray();
+        sizes = new int[offsets.length];
+        Arrays.setAll(sizes, index -> layout.features[index].getValueSize());
     }
 
     public static GroupReader of(GroupLayout layout, byte[] bytes, int offset) {
@@ -66,6 +67,17 @@ public final class GroupReader implements ColumnSource {
         int start = groupOffset + offsets[featureIndex] + headerSize;
         int length = (sizes[featureIndex] - headerSize) / width;
         return FeatureValue.ofEncoded(feature, length, index -> Bytes.getElement(bytes, start + index * width, width));
+    }
+
+    /** Overwrites a value in the wrapped bytes. Returns false instead if that could change the group's size. */
+    boolean tryOverwriteValue(int featureIndex, FeatureValue value) {
+        Feature feature = layout.features[featureIndex];
+        if (value.isNull() || sizes[featureIndex] == 0 || feature.isVariableLength()) {
+            return false;
+        }
+        value.checkAssignableTo(feature);
+        value.copyElements(bytes, groupOffset + offsets[featureIndex]);
+        return true;
     }
 
     /** Copies a packed value, and returns its size: 0 for null. */

@@ -28,6 +28,20 @@ public record PackedGroup(GroupLayout layout, byte[] bytes) {
         return writer.finish();
     }
 
+    /** Returns a copy with {@code newValues}, which are features of this group. The others are decoded only if a size may change. */
+    public PackedGroup withValues(Map<String, FeatureValue> newValues) {
+        byte[] copy = bytes.clone();
+        GroupReader reader = GroupReader.of(layout, copy, 0);
+        for (Map.Entry<String, FeatureValue> value : newValues.entrySet()) {
+            if (!reader.tryOverwriteValue(layout.indexOf(value.getKey()), value.getValue())) {
+                Map<String, FeatureValue> values = toValues();
+                values.putAll(newValues);
+                return of(layout, values);
+            }
+        }
+        return new PackedGroup(layout, copy);
+    }
+
     public Map<String, FeatureValue> toValues() {
         return GroupReader.of(layout, bytes, 0).toValues();
     }

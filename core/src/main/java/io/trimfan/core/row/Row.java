@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +133,7 @@ public final class Row {
         return staleGroups;
     }
 
-    /** Returns the names of the groups that only one of the rows has, or that differ in layout or values. */
+    /** Returns a mutable set of the groups that only one of the rows has, or that differ in layout or values. */
     public Set<String> findChangedGroups(Row other) {
         Set<String> names = new LinkedHashSet<>();
         for (GroupLayout layout : other.layouts) {
@@ -222,7 +221,9 @@ public final class Row {
     }
 
     public List<PackedGroup> copyGroups() {
-        return IntStream.range(0, layouts.length).mapToObj(this::copyGroup).toList();
+        PackedGroup[] groups = new PackedGroup[layouts.length];
+        Arrays.setAll(groups, this::copyGroup);
+        return List.of(groups);
     }
 
     /** Returns a mutable copy of the values of every group that is not stale. */

@@ -3,6 +3,7 @@ package io.trimfan.core.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Catalog;
@@ -124,6 +125,24 @@ class RowFormatTest implements FeatureProviders {
             } catch (TrimfanException e) {
                 assertThat(e.getCode()).isEqualTo(TrimfanException.Code.DATA_LOSS);
             }
+        }
+    }
+
+    @Property(seed = "1", tries = 200)
+    void replacingValuesGivesTheBytesOfPackingThemAgain(@ForAll("catalogs") Catalog catalog, @ForAll long seed) {
+        RandomValues random = new RandomValues(seed, 0.2);
+        for (FeatureGroup features : catalog.getGroups(Scope.CANDIDATE)) {
+            GroupLayout layout = GroupLayout.of(features);
+            Map<String, FeatureValue> values = random.generateValues(layout.getFeatures());
+            PackedGroup original = PackedGroup.of(layout, values);
+            for (List<Feature> replaced : Lists.partition(layout.getFeatures(), 2)) {
+                Map<String, FeatureValue> newValues = random.generateValues(replaced);
+                Map<String, FeatureValue> expected = new HashMap<>(values);
+                expected.putAll(newValues);
+
+                assertThat(original.withValues(newValues)).isEqualTo(PackedGroup.of(layout, expected));
+            }
+            assertThat(original).isEqualTo(PackedGroup.of(layout, values));
         }
     }
 

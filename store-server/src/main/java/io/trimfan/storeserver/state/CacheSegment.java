@@ -77,13 +77,18 @@ final class CacheSegment {
 
     private void replaceRecord(byte[] key, byte[] value) {
         int previousOffset = findLiveRecord(key);
+        int size = VALUE_OFFSET + value.length;
+        if (previousOffset != 0 && getRecordSize(previousOffset) == size) {
+            // Most updates keep the size. In place they leave no garbage, so the log is not compacted for them.
+            MemorySegment.copy(value, 0, memory, JAVA_BYTE, previousOffset + VALUE_OFFSET, value.length);
+            return;
+        }
         if (previousOffset != 0) {
             removeRecord(previousOffset);
         }
         if (value.length == 0 || value.length > MAX_VALUE_BYTES) {
             return;
         }
-        int size = VALUE_OFFSET + value.length;
         if (endOffset + size > limitOffset || usedSlotCount >= slotCount / 2) {
             compactLog(size);
         }

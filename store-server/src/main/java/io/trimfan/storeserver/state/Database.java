@@ -5,7 +5,6 @@ import io.trimfan.core.TrimfanException.Code;
 import io.trimfan.core.change.StoredEntity;
 import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,15 +228,14 @@ final class Database implements AutoCloseable {
         }
     }
 
-    /** Atomically stores {@code values} by key, each of which wraps a whole array. An empty value deletes its key. */
-    @SuppressWarnings("ByteBufferBackingArray")
-    void writeValues(Map<ByteBuffer, byte[]> values) {
+    /** Atomically stores {@code values} by key. An empty value deletes its key. */
+    void writeValues(Map<WriteKey, byte[]> values) {
         // In key order, each insertion into the memtable finds most of its search path in the CPU's cache.
-        List<Map.Entry<ByteBuffer, byte[]>> entries = new ArrayList<>(values.entrySet());
+        List<Map.Entry<WriteKey, byte[]>> entries = new ArrayList<>(values.entrySet());
         entries.sort(Map.Entry.comparingByKey());
         try (WriteBatch batch = new WriteBatch()) {
-            for (Map.Entry<ByteBuffer, byte[]> entry : entries) {
-                byte[] key = entry.getKey().array();
+            for (Map.Entry<WriteKey, byte[]> entry : entries) {
+                byte[] key = entry.getKey().getBytes();
                 if (entry.getValue().length == 0) {
                     batch.delete(key);
                 } else {
@@ -251,9 +249,9 @@ final class Database implements AutoCloseable {
         blobCollector.recordGarbage(replacedBytes);
         replacedBytes = 0;
         values.forEach((key, value) -> {
-            if (Keys.isEntity(key.array())) {
-                cache.writeValue(key.array(), value);
-                largeEntities.recordSize(key.array(), value.length);
+            if (Keys.isEntity(key.getBytes())) {
+                cache.writeValue(key.getBytes(), value);
+                largeEntities.recordSize(key.getBytes(), value.length);
             }
         });
     }

@@ -3,8 +3,7 @@ package io.trimfan.storeserver.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Maps;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,8 @@ final class Transaction implements AutoCloseable {
     private static final byte[] DELETED = {};
 
     private final Database database;
-    private final Map<ByteBuffer, byte[]> values = new HashMap<>();
+    // Iteration in the order of insertion finds the entries adjacent in memory.
+    private Map<WriteKey, byte[]> values = new LinkedHashMap<>();
     private final @Nullable Transaction parent;
     private long byteCount;
     private boolean committed;
@@ -33,16 +33,20 @@ final class Transaction implements AutoCloseable {
     }
 
     byte @Nullable [] readValue(byte[] key) {
-        byte[] value = values.get(ByteBuffer.wrap(key));
+        return readValue(new WriteKey(key));
+    }
+
+    private byte @Nullable [] readValue(WriteKey key) {
+        byte[] value = values.get(key);
         if (value != null) {
             return value.length == 0 ? null : value;
         }
-        return parent != null ? parent.readValue(key) : database.readValue(key);
+        return parent != null ? parent.readValue(key) : database.readValue(key.getBytes());
     }
 
     /** An empty value deletes the key. */
     void writeValue(byte[] key, byte[] value) {
-        values.put(ByteBuffer.wrap(key), value);
+        values.put(new WriteKey(key), value);
         byteCount += value.length;
     }
 
@@ -59,20 +63,24 @@ final class Transaction implements AutoCloseable {
      * Stores the entities and layouts so far ahead of the commit, which frees their memory. Reads may see them, since nothing
      * rolls an outermost transaction back. Checkpoints and scans wait for {@link #close}.
      */
-    @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
     void flushEntities() {
         checkState(parent == null, "a nested transaction may still be rolled back");
-        Map<ByteBuffer, byte[]> flushed = Maps.filterKeys(
-                values, key -> Keys.isEntity(key.array()) || Keys.hasPrefix(key.array(), Keys.LAYOUT_PREFIX));
+        Map<WriteKey, byte[]> flushed = Maps.filterKeys(
+                values, key -> Keys.isEntity(key.getBytes()) || Keys.hasPrefix(key.getBytes(), Keys.LAYOUT_PREFIX));
         database.getPartialEntryLock().beginPartialEntry();
         database.writeValues(flushed);
         flushed.clear();
         byteCount = 0;
     }
 
+    /** Nothing may be read or written afterwards. */
     void commit() {
         if (parent != null) {
-            parent.values.putAll(values);
+            if (parent.values.isEmpty()) {
+                parent.values = values;
+            } else {
+                parent.values.putAll(values);
+            }
             parent.byteCount += byteCount;
         } else {
             database.writeValues(values);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,8 +75,8 @@ final class BlobFilesTest {
 
     private Path createBlobFile() throws IOException {
         try (Database source = new Database(directory.resolve("source"), OPTIONS, failures::add)) {
-            source.writeValues(Map.of(
-                    ByteBuffer.wrap(KEY), new byte[60], ByteBuffer.wrap(Keys.ofEntity(Scope.USER, 2)), new byte[70]));
+            source.writeValues(
+                    Map.of(new WriteKey(KEY), new byte[60], new WriteKey(Keys.ofEntity(Scope.USER, 2)), new byte[70]));
             var _ = source.createCheckpoint(directory.resolve("rows"));
         }
         return SnapshotFiles.listFiles(directory.resolve("rows")).stream()

@@ -10,7 +10,6 @@ import io.trimfan.storeserver.config.RowOptions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ final class DatabaseTest {
     @BeforeEach
     void fillDatabase() throws IOException {
         try (Database source = new Database(directory.resolve("source"), new RowOptions(0), failures::add)) {
-            keys.forEach(key -> source.writeValues(Map.of(ByteBuffer.wrap(key), new byte[VALUE_BYTES])));
+            keys.forEach(key -> source.writeValues(Map.of(new WriteKey(key), new byte[VALUE_BYTES])));
             var _ = source.createCheckpoint(directory.resolve("rows"));
         }
         database = new Database(directory.resolve("rows"), new RowOptions(0), failures::add);
@@ -64,7 +63,7 @@ final class DatabaseTest {
     @Test
     void fetchWithASmallLimitDoesNotLoadALargeEntity() throws IOException {
         int largeBytes = 40 << 20;
-        database.writeValues(Map.of(ByteBuffer.wrap(keys.getFirst()), new byte[largeBytes]));
+        database.writeValues(Map.of(new WriteKey(keys.getFirst()), new byte[largeBytes]));
         var _ = database.createCheckpoint(directory.resolve("copy"));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         try (Database reopened = new Database(directory.resolve("copy"), new RowOptions(0), failures::add)) {
@@ -76,7 +75,7 @@ final class DatabaseTest {
                         .isLessThan(largeBytes);
                 assertThat(target.readEntities(keys, 2L * largeBytes)[0]).hasSize(largeBytes);
 
-                target.writeValues(Map.of(ByteBuffer.wrap(keys.getFirst()), new byte[VALUE_BYTES]));
+                target.writeValues(Map.of(new WriteKey(keys.getFirst()), new byte[VALUE_BYTES]));
                 assertThat(target.readEntities(keys, 8 << 20)[0]).hasSize(VALUE_BYTES);
             }
         }
