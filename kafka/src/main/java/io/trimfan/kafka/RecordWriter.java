@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Decodes records, and applies their changes to the store in order. One thread uses it. */
@@ -51,7 +52,7 @@ final class RecordWriter {
     /**
      * Decodes {@code records} and sends their changes. If this throws because the store or the registry fails, any of them may have applied.
      *
-     * @param barrier runs before each call to the store, and returns once all earlier records are applied. So their commit overlaps the decoding.
+     * @param barrier runs before each call to the store, and returns once all earlier records are applied. So their commit overlaps the decoding and encoding.
      */
     PendingRecords submitRecords(Iterable<ConsumerRecord<byte[], byte[]>> records, Runnable barrier) {
         long startNanos = System.nanoTime();
@@ -66,17 +67,19 @@ final class RecordWriter {
                         call.addEvent(record, event);
                         // Records can be thousands of times larger once decoded.
                         if (call.isFull()) {
+                            Supplier<SubmittedCall> submission = call.encodeEvents();
                             barrier.run();
-                            call.submitEvents().awaitOutcomes(rejections);
+                            submission.get().awaitOutcomes(rejections);
                             callsByScope.remove(batch.scope());
                         }
                     }
                 }
             }
         }
+        List<Supplier<SubmittedCall>> submissions =
+                callsByScope.values().stream().map(StoreCall::encodeEvents).toList();
         barrier.run();
-        List<SubmittedCall> calls =
-                callsByScope.values().stream().map(StoreCall::submitEvents).toList();
+        List<SubmittedCall> calls = submissions.stream().map(Supplier::get).toList();
         return () -> {
             // After a failure, no call may still be in progress when the records are repeated.
             calls.forEach(
@@ -147,8 +150,10 @@ final class RecordWriter {
             return events.size() == MAX_CALL_EVENT_COUNT || byteCount >= MAX_CALL_BYTES;
         }
 
-        SubmittedCall submitEvents() {
-            return new SubmittedCall(this);
+        /** Returns what submits the events. */
+        Supplier<SubmittedCall> encodeEvents() {
+            Supplier<PendingWrite> submission = store.prepareRows(scope, events);
+            return () -> new SubmittedCall(this, submission.get());
         }
     }
 
@@ -160,11 +165,11 @@ final class RecordWriter {
         private final PendingWrite write;
         private final CompletableFuture<List<ChangeOutcome>> futureOutcomes;
 
-        SubmittedCall(StoreCall call) {
+        SubmittedCall(StoreCall call, PendingWrite write) {
             scope = call.scope;
             sources = call.sources;
             ids = call.events.stream().mapToLong(EntityEvent::id).toArray();
-            write = store.submitRows(scope, call.events);
+            this.write = write;
             futureOutcomes = write.uncheckedOutcomes();
         }
 

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -279,10 +280,10 @@ final class FeatureConsumerTest {
 
     private static FeatureStore interceptWrites(BiFunction<Scope, List<EntityEvent>, PendingWrite> interceptor) {
         return Reflection.newProxy(FeatureStore.class, (_, method, arguments) -> {
-            assertThat(method.getName()).isEqualTo("submitRows");
+            assertThat(method.getName()).isEqualTo("prepareRows");
             List<EntityEvent> events = ((List<?>) arguments[1])
                     .stream().map(EntityEvent.class::cast).toList();
-            return interceptor.apply((Scope) arguments[0], events);
+            return (Supplier<PendingWrite>) () -> interceptor.apply((Scope) arguments[0], events);
         });
     }
 

@@ -236,12 +236,17 @@ final class BackedFeatureStore implements FeatureStore {
     }
 
     @Override
-    public PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events) {
+    public Supplier<PendingWrite> prepareRows(Scope scope, List<? extends EntityEvent> events) {
         long firstRevision = random.nextLong(1, Long.MAX_VALUE - events.size());
-        CompletableFuture<Commit> applied = submitChanges(
+        CompletableFuture<List<RowChange>> changes = encodeChanges(
                 scope, events.size(), index -> events.get(index).toRowChange(scope, firstRevision + index));
-        return new PendingWrite(
-                firstRevision, applied, awaitSync(applied).thenCompose(commit -> checkResults(scope, events, commit)));
+        return () -> {
+            CompletableFuture<Commit> applied = submitChanges(changes);
+            return new PendingWrite(
+                    firstRevision,
+                    applied,
+                    awaitSync(applied).thenCompose(commit -> checkResults(scope, events, commit)));
+        };
     }
 
     private CompletableFuture<List<ChangeResult>> checkResults(
@@ -306,16 +311,23 @@ final class BackedFeatureStore implements FeatureStore {
                 .thenApply(outcomes -> Collections.frequency(outcomes, ChangeOutcome.APPLIED_TO_EXISTING));
     }
 
-    private CompletableFuture<Commit> submitChanges(
+    private CompletableFuture<Commit> submitChanges(CompletableFuture<List<RowChange>> changes) {
+        return startOperation(() -> {
+            getAccess().checkWrites();
+            return changes.thenCompose(writer::submitChanges);
+        });
+    }
+
+    /** Returns a completed future. */
+    private CompletableFuture<List<RowChange>> encodeChanges(
             Scope scope, int entityCount, IntFunction<RowChange> changeFactory) {
         return startOperation(() -> {
             checkScope(scope);
-            getAccess().checkWrites();
             if (entityCount > MAX_BATCH_SIZE) {
                 throw new TrimfanException(
                         Code.TOO_LARGE, "a batch has %d entities, the limit is %d", entityCount, MAX_BATCH_SIZE);
             }
-            return writer.submitChanges(
+            return CompletableFuture.completedFuture(
                     IntStream.range(0, entityCount).mapToObj(changeFactory).toList());
         });
     }

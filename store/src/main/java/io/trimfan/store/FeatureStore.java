@@ -143,7 +143,12 @@ public interface FeatureStore extends AutoCloseable {
     int getShardCount();
 
     /** Applies {@code events} in order. Each one that changes a row gives it a new revision. */
-    PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events);
+    default PendingWrite submitRows(Scope scope, List<? extends EntityEvent> events) {
+        return prepareRows(scope, events).get();
+    }
+
+    /** Encodes {@code events}, and returns the rest of {@link #submitRows}, to be called at most once. So a caller can encode while it waits. */
+    Supplier<PendingWrite> prepareRows(Scope scope, List<? extends EntityEvent> events);
 
     /** Returns the number of this instance's calls that wait for {@code shard}, or 0 for a kind of store that has no shards. */
     int getPendingWriteCount(int shard);

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,8 +62,9 @@ final class ReplicatedWriter implements ChangeWriter {
             ShardWriter writer = writerFactory.apply(shard.getShard());
             Map<GroupLayout, Long> storedLayouts = new HashMap<>();
             writers.add(writer);
-            ChangePacer pacer =
-                    new ChangePacer(slice -> commitChanges(shard, writer, storedLayouts, slice), System::nanoTime);
+            ChangePacer pacer = new ChangePacer(
+                    (slice, continuesPrevious) -> sendSlice(shard, writer, storedLayouts, slice, continuesPrevious),
+                    System::nanoTime);
             queues.add(new WriteQueue(changes -> commitSupportedChanges(writer, changes, pacer::commitChanges)));
         }
     }
@@ -150,8 +152,12 @@ final class ReplicatedWriter implements ChangeWriter {
         return new Commit(results, commit.synced());
     }
 
-    private Commit commitChanges(
-            ShardClient shard, ShardWriter writer, Map<GroupLayout, Long> storedLayouts, List<RowChange> changes) {
+    private Supplier<Commit> sendSlice(
+            ShardClient shard,
+            ShardWriter writer,
+            Map<GroupLayout, Long> storedLayouts,
+            List<RowChange> changes,
+            boolean continuesPrevious) {
         if (closed) {
             // The remaining slices of a commit could take minutes.
             throw WriteQueue.createClosedError();
@@ -170,15 +176,22 @@ final class ReplicatedWriter implements ChangeWriter {
             lastPartIndexes.add(parts.size() - 1);
         }
         List<ShardWriter.Batch> batches = splitChanges(newLayouts, parts);
-        List<Reply.Committed> replies = awaitResult(connector.submitOperation(() -> writer.commitBatches(batches)));
-        newLayouts.forEach(layout -> storedLayouts.put(layout, startNanos));
-        shard.getOwnWrites()
-                .recordChanges(
-                        changes.stream().map(RowChange::getKey).toList(),
-                        replies.stream().mapToLong(Reply.Committed::index).max().orElse(0));
-        List<ChangeResult> results =
-                replies.stream().flatMap(reply -> reply.results().stream()).toList();
-        return new Commit(lastPartIndexes.stream().map(results::get).toList(), completedFuture(true));
+        CompletableFuture<List<Reply.Committed>> futureReplies = connector.submitOperation(
+                () -> continuesPrevious ? writer.continueBatches(batches) : writer.commitBatches(batches));
+        return () -> {
+            List<Reply.Committed> replies = awaitResult(futureReplies);
+            newLayouts.forEach(layout -> storedLayouts.put(layout, startNanos));
+            shard.getOwnWrites()
+                    .recordChanges(
+                            changes.stream().map(RowChange::getKey).toList(),
+                            replies.stream()
+                                    .mapToLong(Reply.Committed::index)
+                                    .max()
+                                    .orElse(0));
+            List<ChangeResult> results =
+                    replies.stream().flatMap(reply -> reply.results().stream()).toList();
+            return new Commit(lastPartIndexes.stream().map(results::get).toList(), completedFuture(true));
+        };
     }
 
     /** An entity can be larger than any one write, and so than a batch. */

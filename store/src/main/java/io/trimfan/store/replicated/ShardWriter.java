@@ -15,9 +15,12 @@ import io.trimfan.store.member.NodeStatus;
 import io.trimfan.store.wire.Reply;
 import io.trimfan.store.wire.Request;
 import io.trimfan.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -48,6 +51,11 @@ final class ShardWriter {
     private final NodeConnectionPool pool;
     private final Scheduler scheduler;
     private long nextSequence;
+    private @Nullable Transfer activeTransfer;
+
+    /** Why the last transfer has failed, if it has. */
+    private @Nullable TrimfanException transferFailure;
+
     private @Nullable NodeConnection failedReplica;
     private @Nullable NodeConnection lastCommittingReplica;
     private int knownRuleVersion = 1;
@@ -66,12 +74,19 @@ final class ShardWriter {
     /** The contents of a {@link ChangeBatch}. */
     record Batch(List<byte[]> layouts, List<EntityChange> changes) {}
 
-    /** Returns the reply to each batch. The previous call must have completed. */
+    /** Returns the reply to each batch. If earlier batches are unanswered, these follow them, and fail if those do. */
     CompletableFuture<List<Reply.Committed>> commitBatches(List<Batch> batches) {
-        Transfer transfer = new Transfer(batches, nextSequence);
+        if (activeTransfer == null) {
+            activeTransfer = new Transfer(nextSequence);
+            transferFailure = null;
+        }
         nextSequence += batches.size();
-        transfer.startAttempt();
-        return transfer.result.whenComplete((_, _) -> outage = null);
+        return activeTransfer.addBatches(batches);
+    }
+
+    /** Like {@link #commitBatches}, but sends nothing if the previous call has already failed. */
+    CompletableFuture<List<Reply.Committed>> continueBatches(List<Batch> batches) {
+        return transferFailure == null ? commitBatches(batches) : CompletableFuture.failedFuture(transferFailure);
     }
 
     /**
@@ -118,12 +133,15 @@ final class ShardWriter {
                 .orElse(null);
     }
 
-    /** The progress of one {@link #commitBatches} call. */
+    /** A call of {@link #commitBatches}, by the range of its batches in their transfer. */
+    private record Call(int startIndex, int endIndex, CompletableFuture<List<Reply.Committed>> result) {}
+
+    /** The progress of calls that overlap. It ends when all have their replies, or at the first failure. */
     private final class Transfer {
-        private final List<Batch> batches;
+        private final List<Batch> batches = new ArrayList<>();
         private final long firstSequence;
         private final SortedMap<Integer, Reply.Committed> replies = new TreeMap<>();
-        private final CompletableFuture<List<Reply.Committed>> result = new CompletableFuture<>();
+        private final Queue<Call> pendingCalls = new ArrayDeque<>();
         private int firstPendingIndex;
         private int nextIndex;
 
@@ -135,15 +153,49 @@ final class ShardWriter {
         private @Nullable Throwable lastFailure;
         private Scheduler.@Nullable ScheduledTask timer;
 
-        Transfer(List<Batch> batches, long firstSequence) {
-            this.batches = batches;
+        Transfer(long firstSequence) {
             this.firstSequence = firstSequence;
         }
 
-        void startAttempt() {
+        CompletableFuture<List<Reply.Committed>> addBatches(List<Batch> added) {
+            Call call = new Call(batches.size(), batches.size() + added.size(), new CompletableFuture<>());
+            batches.addAll(added);
+            pendingCalls.add(call);
+            if (call.startIndex == 0) {
+                startAttempt();
+            } else {
+                fillWindow();
+            }
+            return call.result;
+        }
+
+        private boolean isActive() {
+            return equals(activeTransfer);
+        }
+
+        private void failCalls(TrimfanException failure) {
+            activeTransfer = null;
+            transferFailure = failure;
+            outage = null;
+            pendingCalls.forEach(call -> call.result.completeExceptionally(failure));
+        }
+
+        private void completeCalls() {
+            List<Call> answered = new ArrayList<>();
+            while (!pendingCalls.isEmpty() && pendingCalls.element().endIndex <= firstPendingIndex) {
+                answered.add(pendingCalls.remove());
+            }
+            if (pendingCalls.isEmpty()) {
+                activeTransfer = null;
+            }
+            answered.forEach(call -> call.result.complete(
+                    List.copyOf(replies.subMap(call.startIndex, call.endIndex).values())));
+        }
+
+        private void startAttempt() {
             if (scheduler.getNanoTime() - progressNanos >= TIMEOUT_NANOS) {
                 lastTimeout = pool.createTimeoutFailure(shard, "write", lastFailure);
-                result.completeExceptionally(lastTimeout);
+                failCalls(lastTimeout);
                 return;
             }
             failedReplica = replica == null ? failedReplica : replica;
@@ -157,10 +209,10 @@ final class ShardWriter {
             if (timer != null) {
                 timer.cancel();
             }
-            if (firstPendingIndex == batches.size()) {
-                result.complete(List.copyOf(replies.values()));
+            if (isActive()) {
+                completeCalls();
             }
-            if (!result.isDone()) {
+            if (isActive()) {
                 int factor = scheduler.getNanoTime() - progressNanos < BACKOFF_AFTER_NANOS ? 1 : BACKOFF_FACTOR;
                 timer = scheduler.schedule(
                         factor * (replica == null ? RETRY_DELAY_NANOS : ATTEMPT_TIMEOUT_NANOS), () -> {
@@ -169,7 +221,11 @@ final class ShardWriter {
                             startAttempt();
                         });
             }
-            while (!result.isDone()
+            fillWindow();
+        }
+
+        private void fillWindow() {
+            while (isActive()
                     && replica != null
                     && nextIndex < Math.min(batches.size(), firstPendingIndex + windowSize)) {
                 sendBatch(replica, nextIndex++);
@@ -242,8 +298,8 @@ final class ShardWriter {
         }
 
         private void acceptFailure(TrimfanException failure) {
-            if (failure.getCode() != Code.UNAVAILABLE && failure.getCode() != Code.RESOURCE_EXHAUSTED) {
-                result.completeExceptionally(failure);
+            if (isActive() && failure.getCode() != Code.UNAVAILABLE && failure.getCode() != Code.RESOURCE_EXHAUSTED) {
+                failCalls(failure);
             }
             lastFailure = failure;
             failedReplica = replica;

@@ -22,7 +22,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ChangePacerTest {
     private static final Duration ROUND_TRIP = Duration.ofMillis(12);
 
+    private static final int CHANGE_COUNT = 20_000;
+
     private long nowNanos;
+    private long shardIdleNanos;
 
     @Test
     void costlyChangesHoldTheShardBriefly() {
@@ -42,32 +45,48 @@ class ChangePacerTest {
     @Test
     void cheapChangesTakeFewRoundTripsEvenIfThoseAreSlow() {
         Duration changeTime = Duration.ofNanos(5000);
-        assertThat(measureSlices(ChangePacerTest::createUpdate, ROUND_TRIP, changeTime))
-                .hasSizeLessThan(15);
-        assertThat(measureSlices(ChangePacerTest::createUpdate, Duration.ofMillis(500), changeTime))
-                .hasSizeLessThan(20);
+        assertThat(countIdleRoundTrips(ROUND_TRIP, changeTime)).isLessThan(15);
+        assertThat(countIdleRoundTrips(Duration.ofMillis(500), changeTime)).isLessThan(20);
         assertThat(measureSlices(id -> EntityChange.ofWrite(CANDIDATE, id, new byte[0]), ROUND_TRIP, changeTime))
                 .hasSize(1);
+    }
+
+    @Test
+    void shardDoesNotWaitBetweenFullSlices() {
+        assertThat(countIdleRoundTrips(ROUND_TRIP, Duration.ofNanos(15_000))).isEqualTo(3);
+    }
+
+    /** Returns the call's time besides the shard's work, in round trips. */
+    private long countIdleRoundTrips(Duration roundTrip, Duration changeTime) {
+        long startNanos = nowNanos;
+        var _ = measureSlices(ChangePacerTest::createUpdate, roundTrip, changeTime);
+        return Math.ceilDiv(nowNanos - startNanos - CHANGE_COUNT * changeTime.toNanos(), roundTrip.toNanos());
     }
 
     private static EntityChange createUpdate(long id) {
         return EntityChange.ofUpdate(CANDIDATE, id, 1, List.of(), EntityChange.NO_EVENT_TIME);
     }
 
+    /** Returns each slice's time until its reply, which includes the wait for the slices before it. */
     private List<Duration> measureSlices(LongFunction<EntityChange> factory, Duration roundTrip, Duration changeTime) {
-        List<RowChange> changes = LongStream.range(0, 20_000)
+        List<RowChange> changes = LongStream.range(0, CHANGE_COUNT)
                 .mapToObj(id -> new RowChange(factory.apply(id), List.of()))
                 .toList();
         List<RowChange> committed = new ArrayList<>();
         List<Duration> durations = new ArrayList<>();
         ChangePacer pacer = new ChangePacer(
-                slice -> {
+                (slice, _) -> {
                     committed.addAll(slice);
-                    durations.add(roundTrip.plus(changeTime.multipliedBy(slice.size())));
-                    nowNanos += durations.getLast().toNanos();
-                    return new Commit(
-                            Collections.nCopies(slice.size(), ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING)),
-                            completedFuture(true));
+                    shardIdleNanos = Math.max(shardIdleNanos, nowNanos + roundTrip.toNanos())
+                            + changeTime.toNanos() * slice.size();
+                    long replyNanos = shardIdleNanos;
+                    durations.add(Duration.ofNanos(replyNanos - nowNanos));
+                    return () -> {
+                        nowNanos = replyNanos;
+                        return new Commit(
+                                Collections.nCopies(slice.size(), ChangeResult.of(ChangeOutcome.APPLIED_TO_EXISTING)),
+                                completedFuture(true));
+                    };
                 },
                 () -> nowNanos);
 

@@ -35,6 +35,7 @@ class ShardWriterTest {
     private static final UUID STORE_ID = new UUID(1, 1);
     private static final Reply REFUSAL = new Reply.Failure(Code.RESOURCE_EXHAUSTED, "a batch arrived late");
     private static final Reply NO_LEADER = new Reply.Failure(Code.UNAVAILABLE, "no leader");
+    private static final List<ShardWriter.Batch> BATCHES = List.of(new ShardWriter.Batch(List.of(), List.of()));
 
     private final ManualScheduler scheduler = new ManualScheduler();
     private final EmbeddedChannel nodeChannel = new EmbeddedChannel();
@@ -45,6 +46,9 @@ class ShardWriterTest {
         }
     };
     private final List<Long> deadlines = new ArrayList<>();
+
+    /** Each copy's sequence, and the first one that was then unanswered. */
+    private final List<String> sequences = new ArrayList<>();
 
     @AfterEach
     void closeChannels() {
@@ -104,6 +108,42 @@ class ShardWriterTest {
         assertThat(failureMillis.resultNow()).isGreaterThan(deadlines.getLast());
     }
 
+    @Test
+    void overlappingCallIsSentAtOnceAndRepeatedBehindTheEarlierOne() {
+        AtomicInteger copyCount = new AtomicInteger();
+        ShardWriter writer = createWriter(
+                10,
+                _ -> copyCount.incrementAndGet() <= 2 ? NO_LEADER : new Reply.Committed(copyCount.get(), List.of()));
+        CompletableFuture<List<Reply.Committed>> first = writer.commitBatches(BATCHES);
+        CompletableFuture<List<Reply.Committed>> second = writer.continueBatches(BATCHES);
+
+        scheduler.advanceToMillis(1000);
+
+        assertThat(sequences).containsExactly("0/0", "1/0", "0/0", "1/1");
+        assertThat(first.resultNow()).extracting(Reply.Committed::index).containsExactly(3L);
+        assertThat(second.resultNow()).extracting(Reply.Committed::index).containsExactly(4L);
+    }
+
+    @Test
+    void failureOfACallFailsItsContinuationsButNotANewCall() {
+        ShardWriter writer =
+                createWriter(1, deadline -> getNowMillis() < 11_000 ? NO_LEADER : commitUnlessExpired(deadline));
+        CompletableFuture<?> first = writer.commitBatches(BATCHES);
+        scheduler.advanceToMillis(5000);
+        CompletableFuture<?> overlapping = writer.continueBatches(BATCHES);
+        scheduler.advanceToMillis(11_000);
+        assertThat(deadlines).allMatch(deadline -> deadline < 10_000);
+        sequences.clear();
+
+        CompletableFuture<?> late = writer.continueBatches(BATCHES);
+        CompletableFuture<?> next = writer.commitBatches(BATCHES);
+        scheduler.advanceToMillis(12_000);
+
+        List.of(first, overlapping, late).forEach(write -> assertFailure(write, Code.UNAVAILABLE, "timed out"));
+        assertThat(next).isCompleted();
+        assertThat(sequences).containsExactly("2/2");
+    }
+
     private long getNowMillis() {
         return NANOSECONDS.toMillis(scheduler.getNanoTime());
     }
@@ -114,8 +154,12 @@ class ShardWriterTest {
                 : new Reply.Committed(1, List.of());
     }
 
-    /** Each copy of the batch reaches the node after {@code delayMillis}, and gets the reply for its deadline. */
     private CompletableFuture<?> startWrite(long delayMillis, LongFunction<Reply> replyFunction) {
+        return createWriter(delayMillis, replyFunction).commitBatches(BATCHES);
+    }
+
+    /** Each copy of a batch reaches the node after {@code delayMillis}, and gets the reply for its deadline. */
+    private ShardWriter createWriter(long delayMillis, LongFunction<Reply> replyFunction) {
         NodeConnection connection =
                 new NodeConnection(HostAndPort.fromParts("node", 1), clientChannel, scheduler::getNanoTime);
         clientChannel.pipeline().addLast(connection);
@@ -123,7 +167,9 @@ class ShardWriterTest {
             @Override
             protected void channelRead0(ChannelHandlerContext context, Envelope request) {
                 if (request.message() instanceof Request.Write(byte[] batch)) {
-                    long deadline = ChangeBatch.decode(ByteBuffer.wrap(batch)).deadlineMillis();
+                    ChangeBatch content = ChangeBatch.decode(ByteBuffer.wrap(batch));
+                    sequences.add(content.sequence() + "/" + content.firstPendingSequence());
+                    long deadline = content.deadlineMillis();
                     deadlines.add(deadline);
                     scheduler.schedule(
                             MILLISECONDS.toNanos(delayMillis), () -> sendReply(request, replyFunction.apply(deadline)));
@@ -140,8 +186,7 @@ class ShardWriterTest {
                 null);
         pool.refreshConnections();
         scheduler.advanceToMillis(0);
-        return new ShardWriter(0, pool, scheduler, 1, () -> {})
-                .commitBatches(List.of(new ShardWriter.Batch(List.of(), List.of())));
+        return new ShardWriter(0, pool, scheduler, 1, () -> {});
     }
 
     private void sendReply(Envelope request, Reply reply) {
