@@ -17,7 +17,7 @@ public final class BackgroundPriority {
     private static final int NICE_INCREMENT = 5;
 
     private static final int PRIO_PROCESS = 0;
-    private static final int CURRENT_THREAD = 0;
+    static final int CURRENT_THREAD = 0;
     private static final MethodHandle GET_PRIORITY =
             NativeFunctions.linkFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     private static final MethodHandle SET_PRIORITY =
@@ -55,10 +55,15 @@ public final class BackgroundPriority {
     }
 
     private static void applyToThread(int threadId) {
+        setNiceOffset(threadId, NICE_INCREMENT);
+    }
+
+    /** Sets a thread's nice value to the process's plus {@code offset}. */
+    static void setNiceOffset(int threadId, int offset) {
         try {
             int processId = (int) ProcessHandle.current().pid();
             int processNice = (int) GET_PRIORITY.invokeExact(PRIO_PROCESS, processId);
-            SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, processNice + NICE_INCREMENT);
+            SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, processNice + offset);
         } catch (Throwable e) {
             throw new LinkageError("cannot call getpriority or setpriority", e);
         }

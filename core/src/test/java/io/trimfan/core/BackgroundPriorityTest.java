@@ -47,7 +47,7 @@ class BackgroundPriorityTest {
         assertThat(readNice()).isEqualTo(initialNice);
     }
 
-    private static int readNice() throws IOException {
+    static int readNice() throws IOException {
         return readNice(Path.of("/proc/thread-self"));
     }
 

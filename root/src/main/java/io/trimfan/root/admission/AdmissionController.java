@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The root can count what waits for its own threads and link, so a {@link ThreadBacklog} and a {@link LinkBacklog} bound those at
  * all times. It shares the store and the partitions with other roots, and sees only their answers, so each has a {@link
- * QueueMonitor}, which sets a {@link RateLimit} once the stage is overloaded. See journal/overload-goodput.md.
+ * QueueMonitor}, which sets a {@link RateLimit} once the stage is overloaded. A {@link SurgeWindow} covers a rise of the load that is
+ * too sudden for either. See journal/overload-goodput.md.
  */
 public final class AdmissionController {
     private static final Logger logger = LoggerFactory.getLogger(AdmissionController.class);
@@ -41,7 +42,7 @@ public final class AdmissionController {
     private static final double BACKLOG_SHARE = 0.25;
 
     /** An overloaded root refuses requests more often than this. */
-    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(100);
+    static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(100);
 
     private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
 
@@ -58,10 +59,13 @@ public final class AdmissionController {
 
     private static final double SHARE_WEIGHT = 1.0 / 64;
 
+    static final String SURGE_LIMIT_NAME = "the limit for a surge of requests";
+
     private final LongSupplier clock;
     private final RowMemory rowMemory;
     private final ThreadBacklog threadBacklog = new ThreadBacklog();
     private final LowQuantile smallRequestBytes = new LowQuantile((double) RowMemory.WORKER_BUFFER_BYTES);
+    private final SurgeWindow surgeWindow;
     private final LinkBacklog linkBacklog;
     private final QueueMonitor storeQueue;
     private final Map<String, QueueMonitor> partitionQueues = new ConcurrentHashMap<>();
@@ -88,6 +92,7 @@ public final class AdmissionController {
     public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
         this.clock = clock;
         rowMemory = new RowMemory(rowBudget);
+        surgeWindow = new SurgeWindow(this, clock.getAsLong());
         linkBacklog = new LinkBacklog(clock.getAsLong());
         storeQueue = createMonitor("the store");
         arrivalNanos = clock.getAsLong();
@@ -126,6 +131,10 @@ public final class AdmissionController {
     /** Returns the monitor for the time until the store has answered all of a request's lookups. */
     public QueueMonitor getStoreQueue() {
         return storeQueue;
+    }
+
+    public SurgeWindow getSurgeWindow() {
+        return surgeWindow;
     }
 
     public LinkBacklog getLinkBacklog() {
@@ -213,11 +222,15 @@ public final class AdmissionController {
         if (bottleneck == null) {
             return activeCount < MAX_REQUEST_COUNT;
         }
+        recordRefusal(bottleneck, nowNanos);
+        return false;
+    }
+
+    void recordRefusal(String bottleneck, long nowNanos) {
         if (nowNanos - refusalNanos >= LOG_INTERVAL_NANOS) {
             logger.warn("Refusing requests, because of a queue at {}", bottleneck);
         }
         refusalNanos = nowNanos;
-        return false;
     }
 
     private @Nullable String findBottleneck(long nowNanos) {
@@ -225,6 +238,9 @@ public final class AdmissionController {
         if (threadBacklog.predictWaitNanos() > maxWaitShare * timeoutNanos) {
             threadRefusalNanos = nowNanos;
             return "the root's threads";
+        }
+        if (!surgeWindow.allowsRequest(nowNanos)) {
+            return SURGE_LIMIT_NAME;
         }
         overloadedStages.removeIf(stage -> !stage.hasLimit(nowNanos));
         for (QueueMonitor stage : overloadedStages) {

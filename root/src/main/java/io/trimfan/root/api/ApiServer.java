@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.trimfan.api.v1.FeaturesGrpc;
 import io.trimfan.api.v1.ScoringGrpc;
+import io.trimfan.core.ForegroundPriority;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
@@ -99,6 +100,8 @@ public final class ApiServer implements AutoCloseable {
                 clusterReader,
                 scoreHandler.getInlineFeatures());
         ClientPort port = new ClientPort(address, credentials.getTls(), (builder, eventLoops) -> {
+            // Requests wait unseen in the sockets of a starved API thread, and are then too late even to refuse.
+            eventLoops.forEach(eventLoop -> eventLoop.execute(ForegroundPriority::applyToCurrentThread));
             builder.childChannelPipelineCustomizer(pipeline -> congestionControl.applyTo(pipeline.channel()));
             addMethodRoutes(builder, methods, authorizer, registry, traffic, store.getShardCount());
             operatorRoutes.addHttpRoutes(builder);

@@ -165,7 +165,7 @@ public final class ScoringEngine implements ScoringService {
             if (failure instanceof TrimfanException error && error.getCode() == Code.RESOURCE_EXHAUSTED) {
                 context.metrics().recordRefusal();
             }
-            request.releaseWorker();
+            request.releaseSlots();
         });
     }
 

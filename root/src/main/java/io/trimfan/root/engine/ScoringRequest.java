@@ -18,6 +18,7 @@ import io.trimfan.root.metrics.Stage;
 import io.trimfan.root.scoring.MissingPartition;
 import io.trimfan.root.scoring.ScoreQuery;
 import io.trimfan.root.scoring.ScoreResult;
+import io.trimfan.transport.Scheduler;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ScoringRequest implements FanOut.Listener {
     /** The share of the timeout that is kept for encoding the response and for the network. */
     private static final int MARGIN_DIVISOR = 8;
+
+    /** A request that a surge has kept from starting for this share of its time can still complete on another root. */
+    private static final int WINDOW_WAIT_DIVISOR = 3;
 
     private static final long MAX_MARGIN_NANOS = MILLISECONDS.toNanos(250);
     private static final int MAX_RESTART_COUNT = 3;
@@ -44,6 +48,10 @@ final class ScoringRequest implements FanOut.Listener {
     private final long responseDueNanos;
     private final CompletableFuture<ScoreResult> result = new CompletableFuture<>();
     private final Set<String> routedPartitions = new HashSet<>();
+    private final Runnable windowStart = this::enterWindow;
+    private volatile boolean hasEnteredWindow;
+    private long windowEntryNanos;
+    private Scheduler.@Nullable ScheduledTask windowTimer;
     private WorkerAssignment assignment;
     private List<PartitionTarget> targets = List.of();
     private long requestId;
@@ -68,8 +76,14 @@ final class ScoringRequest implements FanOut.Listener {
     }
 
     /** Call once, after the result is complete. */
-    void releaseWorker() {
+    void releaseSlots() {
         assignment.release();
+        if (hasEnteredWindow) {
+            long nowNanos = getNanoTime();
+            // A request that ran out of time would have taken longer, however long it had waited for its slot.
+            long latencyNanos = responseDueNanos - nowNanos > 0 ? nowNanos - windowEntryNanos : timeoutNanos;
+            context.admission().getSurgeWindow().finishRequest(latencyNanos);
+        }
     }
 
     CompletableFuture<ScoreResult> getResult() {
@@ -84,11 +98,41 @@ final class ScoringRequest implements FanOut.Listener {
                     query,
                     Lists.transform(targets, PartitionTarget::partition),
                     context.view().getCatalog());
-            getWorker()
-                    .scheduler()
-                    .execute(() -> getWorker()
-                            .steps()
-                            .addFirstStep(responseDueNanos, () -> runStep(this::start), this::refuseIfOverloaded));
+            permit.setWaiting(false);
+            Scheduler scheduler = getWorker().scheduler();
+            // An expired request costs nothing, so those that a pause has left in the sockets are no load.
+            if (responseDueNanos - getNanoTime() <= 0) {
+                submitFirstStep();
+            } else if (!context.admission().getSurgeWindow().submitStart(windowStart)) {
+                scheduler.execute(() -> scheduleSurgeRefusal(scheduler));
+            }
+        });
+    }
+
+    private void enterWindow() {
+        windowEntryNanos = getNanoTime();
+        hasEnteredWindow = true;
+        permit.setWaiting(true);
+        submitFirstStep();
+    }
+
+    private void submitFirstStep() {
+        StepQueue steps = getWorker().steps();
+        getWorker()
+                .scheduler()
+                .execute(() ->
+                        steps.addFirstStep(responseDueNanos, () -> runStep(this::start), this::refuseIfOverloaded));
+    }
+
+    private void scheduleSurgeRefusal(Scheduler scheduler) {
+        if (hasEnteredWindow) {
+            return;
+        }
+        long waitNanos = Math.max(0, responseDueNanos - scheduler.getNanoTime()) / WINDOW_WAIT_DIVISOR;
+        windowTimer = scheduler.schedule(waitNanos, () -> {
+            if (context.admission().getSurgeWindow().refuseStart(windowStart)) {
+                onError(RequestPermit.createOverloadError());
+            }
         });
     }
 
@@ -102,6 +146,9 @@ final class ScoringRequest implements FanOut.Listener {
     }
 
     private void start() {
+        if (windowTimer != null) {
+            windowTimer.cancel();
+        }
         context.metrics().recordStage(Stage.QUEUE, getNanoTime() - permit.getAdmissionNanos());
         requestId = getWorker().random().nextLong();
         targets = PartitionTarget.addCanaries(

@@ -1,6 +1,8 @@
 package io.trimfan.systemtest.simulation;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.trimfan.core.TrimfanException;
 import io.trimfan.core.feature.Scope;
 import io.trimfan.root.engine.ScoringEngine;
 import io.trimfan.root.scoring.Permit;
@@ -88,6 +90,11 @@ final class OpenLoopClient {
         return outcome;
     }
 
+    private static boolean isRefusal(Throwable failure) {
+        return Throwables.getRootCause(failure) instanceof TrimfanException error
+                && error.getCode() == TrimfanException.Code.RESOURCE_EXHAUSTED;
+    }
+
     private void sendRequest(Outcome outcome) {
         outcome.sentCount++;
         ScoringEngine engine = cluster.roots.get(outcome.sentCount % rootCount).engine();
@@ -102,6 +109,10 @@ final class OpenLoopClient {
         }
         CompletableFuture<ScoreResult> received = new CompletableFuture<>();
         CompletableFuture<ScoreResult> response = engine.score(request.getQuery(), permit);
+        var _ = response.exceptionally(failure -> {
+            outcome.refusedCount += isRefusal(failure) ? 1 : 0;
+            return null;
+        });
         var _ = response.thenAccept(result -> {
             if (uplink == null || rootCount > 1) {
                 received.complete(result);
