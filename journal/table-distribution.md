@@ -61,6 +61,20 @@ What failed:
   than without relays and with six publishers. The model had the same moves, but they cost nothing there. A first leaf is now replaced only if the other tables' streams are faster, which took the model's moves with one publisher from 520 to 0.
 - A wrong guess about that run was that the relays' ports were unreachable. They were not, but the fallback was silent, so it now warns.
 
+### A slow publisher
+
+In a later quarter, with four standbys, leaves were ready after 52, 120 and 128 s (half, 90%, last). Eleven tables loaded at about 100 MB/s each, in 16 to 62 s. The other three took 90 to 119 s: all came from one publisher, which sent 115 MB/s
+in all. The tracker had only ever moved a chain's leaves, never its publisher. It now remembers each publisher's throughput, and moves a slow chain to one whose streams are 1.6 times as fast.
+
+| The model, with leaves that take 0.1 GB/s and publishers that send 0.45 | Last leaf before, s | After |
+| --- | ---: | ---: |
+| Four equal publishers | 46 | 46 |
+| One of them sends 0.06, for each choice of that one | 92 to 128 | 69 to 75 |
+| One sends 0.03 | 164 to 247 | 73 to 81 |
+| With the first model's rates, five of six publishers become ready 5 s late | 61 | 21 |
+
+At 100 MB/s the largest table, of 5.7 GB, needs 57 s, so 60 s from a leaf's start remain out of reach on those machines. Whether first touches or the tunnel set that rate was not measured.
+
 ## Skipped ordinals
 
 Random faults with many slow loads found an error that preceded relays. A pass skips an ordinal that was reused after it began. A lagging publisher, or the other side of a fork, still has that ordinal's earlier row, takes the subscriber to have it too,

@@ -7,6 +7,7 @@ import io.trimfan.stream.wire.LoadReport;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,10 @@ final class LoadTracker {
             return slowCount > 0;
         }
 
+        double getByteRate() {
+            return rate * report.weight();
+        }
+
         boolean isFasterThan(Load other) {
             return rate > MIN_SPEEDUP * other.rate;
         }
@@ -99,9 +104,15 @@ final class LoadTracker {
 
     private final Map<String, Tree> treeByTableId = new LinkedHashMap<>();
 
+    /** The sum of {@link Load#getByteRate} over each publisher's streams, when it last had any. It is cleared when no leaf loads. */
+    private final Map<String, Double> byteRateByPublisher = new HashMap<>();
+
     /** Returns the address of a publisher or a relay. */
     synchronized String selectSource(LoadReport report, long nowNanos) {
         treeByTableId.values().removeIf(tree -> tree.removeExpiredLoads(nowNanos));
+        if (treeByTableId.isEmpty()) {
+            byteRateByPublisher.clear();
+        }
         return treeByTableId
                 .computeIfAbsent(report.tableId(), _ -> new Tree(nowNanos))
                 .selectSource(report, nowNanos);
@@ -117,18 +128,48 @@ final class LoadTracker {
         double[] byteRates = treeByTableId.values().stream()
                 .flatMap(tree -> tree.loads.stream())
                 .filter(load -> load.isDirect && !load.equals(head))
-                .mapToDouble(load -> load.rate * load.report.weight())
+                .mapToDouble(Load::getByteRate)
                 .toArray();
         return byteRates.length == 0
                 || DoubleStream.of(byteRates).filter(Double::isFinite).average().orElse(0)
-                        > MIN_SPEEDUP * head.rate * head.report.weight();
+                        > MIN_SPEEDUP * head.getByteRate();
     }
 
     private long sumWeights(String publisher) {
-        return treeByTableId.values().stream()
-                .flatMap(tree -> tree.findChildren(publisher))
-                .mapToLong(load -> load.report.weight())
-                .sum();
+        return streamHeads(publisher).mapToLong(load -> load.report.weight()).sum();
+    }
+
+    private Stream<Load> streamHeads(String publisher) {
+        return treeByTableId.values().stream().flatMap(tree -> tree.findChildren(publisher));
+    }
+
+    private void recordByteRate(String publisher) {
+        byteRateByPublisher.put(
+                publisher,
+                streamHeads(publisher)
+                        .mapToDouble(Load::getByteRate)
+                        .filter(Double::isFinite)
+                        .sum());
+    }
+
+    /** A publisher on a slow machine would otherwise delay every leaf of its tables. */
+    private boolean tryReplacePublisher(Load head) {
+        String publisher = Collections.max(
+                head.report.publishers(), Comparator.comparingDouble(address -> estimateByteRate(address, 1)));
+        boolean isFaster = !publisher.equals(head.source)
+                && estimateByteRate(publisher, 0) > MIN_SPEEDUP * head.getByteRate()
+                && estimateByteRate(publisher, 1) > head.getByteRate();
+        if (isFaster) {
+            head.setSource(publisher, true);
+        }
+        return isFaster;
+    }
+
+    /** Returns a stream's rate with {@code addedCount} more, if the publisher is at its limit. One that has had no stream is worth a try. */
+    private double estimateByteRate(String publisher, int addedCount) {
+        long headCount = streamHeads(publisher).count();
+        return byteRateByPublisher.getOrDefault(publisher, headCount == 0 ? Double.POSITIVE_INFINITY : 0)
+                / Math.max(1, headCount + addedCount);
     }
 
     /** The loads of one table. */
@@ -182,10 +223,11 @@ final class LoadTracker {
                     .toList();
             measured.forEach(this::measureProgress);
             measured.forEach(this::startInterval);
+            measured.stream().filter(load -> load.isDirect).forEach(load -> recordByteRate(load.source));
             for (Load load : measured) {
                 if (load.hasFailed) {
                     replaceSource(load);
-                } else if (load.isSlow()) {
+                } else if (load.isSlow() && !(load.isDirect && load.slowCount > 1 && tryReplacePublisher(load))) {
                     improveSource(load);
                 }
             }

@@ -44,6 +44,7 @@ final class LoadTrackerTest {
     private final Map<String, Leaf> leafByAddress = new LinkedHashMap<>();
     private final List<Leaf> leaves = new ArrayList<>();
     private List<String> publishers = listPublishers(6);
+    private final Map<String, Double> sendRateByPublisher = new HashMap<>();
     private LoadTracker tracker = new LoadTracker();
     private double healthyRate = LEAF_GIGABYTES_PER_SECOND;
     private int moveCount;
@@ -100,6 +101,25 @@ final class LoadTrackerTest {
         IntStream.range(0, LEAF_COUNT)
                 .forEach(index -> leaves.get(index).receiveRate = index % 9 == 0 ? 0.03 : healthyRate);
         assertLoads(60, 1.5);
+    }
+
+    /** The rates are those of separate machines. The largest table alone needs 45 s. */
+    @Test
+    void chainsLeaveASlowPublisher() {
+        publishers = listPublishers(4);
+        publishers.forEach(publisher -> sendRateByPublisher.put(publisher, 0.45));
+        sendRateByPublisher.put(publishers.getLast(), 0.06);
+        healthyRate = 0.1;
+        leaves.forEach(leaf -> leaf.receiveRate = healthyRate);
+        assertLoads(80, 1.1);
+    }
+
+    @Test
+    void chainsMoveToPublishersThatBecomeReadyLater() {
+        publishers = listPublishers(1);
+        runSteps(5000 / STEP_MILLIS);
+        publishers = listPublishers(6);
+        assertLoads(30, 1.1);
     }
 
     @Test
@@ -170,7 +190,9 @@ final class LoadTrackerTest {
 
     private void transferRows(Leaf leaf, int siblingCount) {
         Leaf relay = leafByAddress.get(leaf.source);
-        double sendRate = relay == null ? LINK_GIGABYTES_PER_SECOND : relay.crashed ? 0 : relay.sendRate;
+        double sendRate = relay == null
+                ? sendRateByPublisher.getOrDefault(leaf.source, LINK_GIGABYTES_PER_SECOND)
+                : relay.crashed ? 0 : relay.sendRate;
         double limit = Math.max(leaf.loaded, relay == null ? leaf.size : relay.loaded);
         double loaded =
                 Math.min(limit, leaf.loaded + Math.min(leaf.receiveRate, sendRate / siblingCount) * STEP_MILLIS / 1000);
