@@ -23,9 +23,14 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
         CommandLine command = error.getCommandLine();
         PrintWriter err = command.getErr();
         String message = findUserMessage(error);
-        err.println("error: " + (message == null ? error.getMessage() : message));
-        UnmatchedArgumentException.printSuggestions(error, err);
-        err.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+        err.println("error: "
+                + (message == null ? String.valueOf(error.getMessage()).replaceFirst("^Error: ", "") : message));
+        if (UnmatchedArgumentException.printSuggestions(error, err)
+                || command.getSubcommands().isEmpty()) {
+            err.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+        } else {
+            command.usage(err);
+        }
         return ExitCode.USAGE;
     }
 

@@ -1,5 +1,6 @@
 package io.trimfan.cli;
 
+import com.google.common.collect.ObjectArrays;
 import io.trimfan.cli.bench.BenchCommand;
 import io.trimfan.cli.catalog.CatalogCommand;
 import io.trimfan.cli.cluster.ClusterCommand;
@@ -76,7 +77,15 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        runCommand(arguments, arguments.length > 0 && NODE_COMMANDS.contains(arguments[0]), _ -> {});
+        runCommand(
+                translateHelpCommand(arguments), arguments.length > 0 && NODE_COMMANDS.contains(arguments[0]), _ -> {});
+    }
+
+    /** Turns {@code help model} into {@code model --help}. Picocli's own help command conflicts with the inherited option. */
+    static String[] translateHelpCommand(String... arguments) {
+        return arguments.length > 0 && arguments[0].equals("help")
+                ? ObjectArrays.concat(Arrays.copyOfRange(arguments, 1, arguments.length), "--help")
+                : arguments;
     }
 
     /**

@@ -37,6 +37,25 @@ class MainTest {
                 });
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            model                          | 2 | Usage: trimfan model
+            help model                     | 0 | Usage: trimfan model
+            rollout start a --version=2    | 2 | error: Missing required argument
+            status --cluster .             | 1 | is a directory, expected a file such as ./cluster.yaml
+            """)
+    void incompleteCommandSaysHowToContinue(String line, int expectedExitCode, String expectedText) {
+        String[] arguments = Main.translateHelpCommand(line.split(" ", -1));
+        StringWriter output = new StringWriter();
+
+        assertThat(Main.createCommandLine(arguments)
+                        .setOut(new PrintWriter(output))
+                        .setErr(new PrintWriter(output))
+                        .execute(arguments))
+                .isEqualTo(expectedExitCode);
+        assertThat(output.toString()).contains(expectedText);
+    }
+
     @Test
     void flagsOverrideTheConfigurationFile() throws IOException {
         CommandSpec root = parseNodeCommand("root", """

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The scalar feature, or the element of a vector feature, that a training column stands for. */
 public record FeatureElement(Feature feature, int elementIndex) {
     private static final Pattern ELEMENT_NAME = Pattern.compile("(.+)\\.(0|[1-9][0-9]{0,8})");
+    private static final Pattern DEFAULT_COLUMN_NAME = Pattern.compile("(f|Column_)\\d+");
     private static final int MAX_REPORTED_NAMES = 20;
 
     /** Resolves {@code NAME}, or else {@code NAME.INDEX}. Returns null if the catalog has neither feature. */
@@ -42,13 +43,16 @@ public record FeatureElement(Feature feature, int elementIndex) {
     public static void checkNoneUnknown(Collection<String> unknownNames) {
         if (!unknownNames.isEmpty()) {
             throw invalidArgument(
-                    "model reads %d feature(s) missing from the catalog: %s%s",
+                    "model reads %d feature(s) missing from the catalog: %s%s%s",
                     unknownNames.size(),
                     unknownNames.stream()
                             .limit(MAX_REPORTED_NAMES)
                             .map("'%.300s'"::formatted)
                             .collect(joining(", ")),
-                    unknownNames.size() > MAX_REPORTED_NAMES ? ", ..." : "");
+                    unknownNames.size() > MAX_REPORTED_NAMES ? ", ..." : "",
+                    unknownNames.stream().allMatch(DEFAULT_COLUMN_NAME.asMatchPredicate())
+                            ? "; the model was trained without column names, so train it on a data frame, or give the features these names"
+                            : "");
         }
     }
 

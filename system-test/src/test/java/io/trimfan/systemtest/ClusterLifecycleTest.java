@@ -1,5 +1,6 @@
 package io.trimfan.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,6 +13,7 @@ import io.trimfan.launcher.LocalCluster;
 import io.trimfan.launcher.NodeRole;
 import io.trimfan.launcher.Processes;
 import io.trimfan.node.PortAllocator;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -53,6 +55,8 @@ class ClusterLifecycleTest {
         assertThat(nodes.get(4).fieldNames())
                 .toIterable()
                 .containsExactly("id", "role", "pid", "address", "partition", "running");
+        assertThat(runWithEnvironment(directory.resolve("cluster.yaml"), "status"))
+                .contains("p0-0");
 
         try (TestCluster cluster = new TestCluster(LocalCluster.open(directory))) {
             LocalCluster processes = cluster.getProcesses();
@@ -92,6 +96,25 @@ class ClusterLifecycleTest {
             runClusterCommand("start").assertSuccess();
             SampleData.assertScores(cluster.scoreJson(SampleData.REQUEST));
         }
+    }
+
+    @Test
+    void newClusterNeverReplacesTheFileThatTheEnvironmentNames() throws IOException, InterruptedException {
+        Path clusterFile = Files.createDirectories(directory).resolve("cluster.yaml");
+        Files.writeString(clusterFile, "registry: remote:2181");
+        assertThat(runWithEnvironment(clusterFile, "start", "--partitions=1")).contains("pass --directory");
+        assertThat(clusterFile).hasContent("registry: remote:2181");
+    }
+
+    private static String runWithEnvironment(Path clusterFile, Object... arguments)
+            throws IOException, InterruptedException {
+        ProcessBuilder builder = Cli.createProcessBuilder(ObjectArrays.concat("cluster", arguments))
+                .redirectErrorStream(true);
+        builder.environment().put("TRIMFAN_CLUSTER", clusterFile.toString());
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        process.waitFor();
+        return output;
     }
 
     @Test

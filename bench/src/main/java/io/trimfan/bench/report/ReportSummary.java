@@ -28,6 +28,12 @@ public final class ReportSummary {
         StringBuilder text = new StringBuilder();
         TimeTables.createTables(report.timeProfile(), MAX_LISTED_STRAGGLERS)
                 .forEach(table -> text.append(table.formatText()));
+        return text.append(formatFigures(report)).toString();
+    }
+
+    /** Like {@link #formatReport}, without the tables of where the time went. */
+    public static String formatFigures(Report report) {
+        StringBuilder text = new StringBuilder();
         describeFigures(report).forEach((label, value) -> text.append(formatText("%-13s %s%n", label, value)));
 
         return text.append(report.passed() ? "PASSED" : "FAILED").toString();

@@ -49,22 +49,22 @@ final class ClusterStartCommand implements Runnable {
     }
 
     private LocalCluster openOrCreateCluster() {
-        if (newCluster != null && !LocalCluster.existsIn(directory.path)) {
-            return LocalCluster.create(newCluster.toSpec(directory.path), Set.of());
+        if (newCluster != null && !LocalCluster.existsIn(directory.getPath())) {
+            return LocalCluster.create(newCluster.toSpec(directory.getPath()), Set.of());
         }
-        ValkeyMigration.migrateStore(directory.path)
+        ValkeyMigration.migrateStore(directory.getPath())
                 .ifPresent(counts -> command.commandLine()
                         .getErr()
                         .printf(
                                 "Copied %,d user rows and %,d candidate rows from Valkey to the replicated feature store.%n",
                                 counts.userRowCount(), counts.candidateRowCount()));
-        LocalCluster.upgradeLayout(directory.path);
+        LocalCluster.upgradeLayout(directory.getPath());
         LocalCluster cluster = directory.openCluster();
-        if (newCluster != null && !cluster.getSpec().equals(newCluster.toSpec(directory.path))) {
+        if (newCluster != null && !cluster.getSpec().equals(newCluster.toSpec(directory.getPath()))) {
             throw new TrimfanException(
                     Code.FAILED_PRECONDITION,
                     "%s already holds a cluster with other options; pass --directory alone to start it, or choose another directory",
-                    directory.path);
+                    directory.getPath());
         }
         return cluster;
     }

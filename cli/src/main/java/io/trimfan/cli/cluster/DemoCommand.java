@@ -63,7 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
         output.printLine("");
         report.events()
                 .forEach(event -> output.printLine("at %4.1f s     %s", event.startSecond(), event.description()));
-        output.printLine("%s", ReportSummary.formatReport(report));
+        output.printLine("%s", ReportSummary.formatFigures(report));
     }
 
     private static String describeNextSteps(LocalCluster cluster) {

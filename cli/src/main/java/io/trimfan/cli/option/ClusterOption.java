@@ -18,6 +18,7 @@ import io.trimfan.store.backend.CommitTracker.Position;
 import io.trimfan.store.backend.StoreUri;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,6 +55,11 @@ public final class ClusterOption {
         if (file == null) {
             throw TrimfanException.invalidArgument(
                     "no cluster is selected: pass --cluster FILE or set TRIMFAN_CLUSTER");
+        }
+        if (Files.isDirectory(file)) {
+            throw TrimfanException.invalidArgument(
+                    "the cluster file %s is a directory, expected a file such as %s",
+                    file, file.resolve("cluster.yaml"));
         }
         return file;
     }

@@ -155,7 +155,9 @@ public final class Catalog {
         List<FeatureGroup> scopeGroups = getGroups(scope);
         List<String> knownNames = scopeGroups.stream().map(FeatureGroup::name).toList();
         if (knownNames.isEmpty()) {
-            throw invalidArgument("the catalog has no %s features", scope);
+            throw invalidArgument(
+                    "the catalog has no %s features; 'catalog infer' drafts them, and 'catalog apply' adds them",
+                    scope);
         }
         if (names.isEmpty()) {
             FeatureGroup implicitGroup = findImplicitGroup(scope);

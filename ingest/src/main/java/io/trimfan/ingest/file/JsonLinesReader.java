@@ -96,7 +96,7 @@ final class JsonLinesReader implements FeatureFileReader {
 
     private void decodeObject(JsonParser parser, RowSink sink) throws IOException {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
-            throw invalidArgument(NOT_ONE_OBJECT);
+            throw invalidArgument("%s, as from to_json(orient='records', lines=True) in pandas", NOT_ONE_OBJECT);
         }
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
             int slot = resolver.resolveKey(key);

@@ -68,6 +68,9 @@ public final class InputRows {
                 String cause = e instanceof JsonProcessingException syntaxError
                         ? JsonErrors.describeCause(syntaxError)
                         : e.getMessage();
+                if (parser.getParsingContext().inRoot() && e instanceof JsonProcessingException) {
+                    cause = "expected JSON Lines, not CSV or Parquet: " + cause;
+                }
                 throw invalidArgument("%s:%d:%d: %s", file, location.getLineNr(), location.getColumnNr(), cause);
             }
         }

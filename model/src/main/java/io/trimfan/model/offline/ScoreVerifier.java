@@ -72,7 +72,9 @@ public final class ScoreVerifier {
                     actual.length / outputCount,
                     expectedFile,
                     expected.length,
-                    outputCount == 1 ? "equal counts of at least 1" : outputCount + " scores per row");
+                    outputCount > 1
+                            ? outputCount + " scores per row"
+                            : "equal counts of at least 1; for a binary classifier, export predict_proba(rows)[:, 1]");
         }
         if (!expectedNames.isEmpty() && !expectedNames.equals(model.getOutputNames())) {
             throw invalidArgument(
@@ -100,7 +102,10 @@ public final class ScoreVerifier {
                         : describeCauses(model));
     }
 
-    private static String describeCauses(Model model) {
+    private String describeCauses(Model model) {
+        if (DoubleStream.of(expected).allMatch(score -> score == 0 || score == 1)) {
+            return "The expected scores are all 0 or 1; for a classifier, export probabilities instead of labels.";
+        }
         return model instanceof Network
                 ? "Check that feature types and the input mapping are those of training."
                 : "Check that feature types, category codes and missing values are those of training."
@@ -140,7 +145,9 @@ public final class ScoreVerifier {
                 }
             }
         } catch (JsonProcessingException e) {
-            throw invalidArgument("%s is invalid: %s", file, JsonErrors.describeCause(e));
+            throw invalidArgument(
+                    "%s is invalid, expected text with one row's numbers per line and no header, or JSON: %s",
+                    file, JsonErrors.describeCause(e));
         }
         return scores.build().toArray();
     }

@@ -141,7 +141,7 @@ class XgboostImporterTest {
             "age"            | "embedding"                         | 'embedding.0' to 'embedding.1'
             "age"            | "embedding.2"                       | vector element 'embedding.2'
             "age"            | "age.0"                             | feature 'age' is a scalar
-            "unread","age"   | ``                                  | missing from the catalog: 'f1'
+            "unread","age"   | ``                                  | missing from the catalog: 'f1'; the model was trained without column names
             "unread",        | ``                                  | feature_names has 1 values, expected 2
             [3,0,0]          | [4,0,0]                             | version [4, 0, 0] is not supported
             rank:ndcg        | rank:future                         | objective 'rank:future' is not supported

@@ -78,6 +78,7 @@ class OfflineScoringTest {
             {"hour":1,"_absent":"ctr"} | requires an array
             [1]                        | expected one JSON object per line
             {"hour":1                  | end-of-input
+            hour,ctr                   | expected JSON Lines, not CSV or Parquet
             """)
     void reportsInvalidRowWithItsLine(String row, String expectedMessage) {
         assertThatExceptionOfType(TrimfanException.class)
@@ -102,11 +103,12 @@ class OfflineScoringTest {
             [0.5,0.73107] | 1 of 2 scores differ
             [0.5,0.8]     | row 2: expected 0.8, got 0.7310586
             [0,1]         | expected scores are raw margins
+            [1,1]         | probabilities instead of labels
             [0.5]         | has 1 scores
             [0.5,null]    | expected finite numbers
             [0.5,1e999]   | expected finite numbers
             {"raw":[0,1]} | expected finite numbers
-            score         | is invalid
+            score         | is invalid, expected text
             """)
     void verificationFailsWithCause(String expected, String expectedMessage) {
         assertThatExceptionOfType(TrimfanException.class)
