@@ -82,7 +82,7 @@ The failed run's incomplete requests were mostly refused (12,905). Next came the
 ## Other traffic
 
 **One pair each**, with `--time-scale 0.25`: 6,104 requests in 15 s, with the four rollout steps in the first 7 s. Each run directly followed the same commit's
-`wanderpost.json` run, in the first and second pair. The mirrors' caches were still filling. There was no time for `small-requests.json`.
+`wanderpost.json` run, in the first and second pair. The mirrors' caches were still filling. `small-requests.json` did not run.
 
 | | `uniform-popularity`, 6331c605 | a61804c2 | `heavy-updates`, 6331c605 | a61804c2 |
 | --- | ---: | ---: | ---: | ---: |

@@ -1,6 +1,6 @@
 # A replica that catches up under steady writes
 
-**Problem.** An independent tester (a model) emptied one voter's disk while its shard of 200 MB took 4 MB/s of writes, over a link of 8 MB/s.
+**Problem.** An independent test emptied one voter's disk while its shard of 200 MB took 4 MB/s of writes, over a link of 8 MB/s.
 The voter installed three snapshots in 180 s, and caught up only after the writes had stopped.
 
 **Cause.** The leader deferred its snapshots during a transfer, but not afterwards. Two snapshots later it had purged the entries that the

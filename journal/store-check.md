@@ -3,7 +3,7 @@
 ## Problem
 
 `bin/check-promises` pauses and kills one standalone server, and passed while a replicated store lost acknowledged writes to a
-single fault. The store's new safety argument needed a check by an author who had not written it, with random schedules, under
+single fault. The store's new safety argument needed a check that is independent of its code, with random schedules, under
 load. `bin/check-store` was written from the documents and from the store's command line, before the new store code existed.
 
 ## What is promised

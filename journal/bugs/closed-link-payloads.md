@@ -1,6 +1,6 @@
 # A resumed leaf reported corrupt frames
 
-**Found by** the developers, in [work that did not land](../unlanded/zero-copy-sends.md). A leaf that resumed after a pause of over 10 s could
+**Found** in [work that did not land](../unlanded/zero-copy-sends.md). A leaf that resumed after a pause of over 10 s could
 raise `TrimfanCorruptFrames`.
 
 **Cause.** Closing the link freed its unanswered payloads, whose pages the kernel still held for the socket. Later payloads overwrote them.

@@ -1,6 +1,6 @@
 # K1: one paused member expired a healthy leaf's session
 
-**Found by** CI on 729a25e9, whose promise check got "p0-0 (offline)" for a running leaf, and then by an independent tester (a model) of
+**Found by** CI on 729a25e9, whose promise check got "p0-0 (offline)" for a running leaf, and then by an independent test of
 start-up and the registry, who made it repeat.
 
 **Cause.** ZooKeeper's client pings after a third of the 10 s session timeout, and leaves a silent member after two more thirds plus a random
@@ -13,7 +13,7 @@ without contact, which leaves 3.75 s. Reads alone would have left about 1.5 s. Z
 aborts a connection attempt that is making progress.
 
 **Test.** `RegistrySessionTest.sessionSurvivesFollowerThatPausesAfterAnsweringHeartbeat`: a proxy answers one heartbeat in the server's
-place and falls silent. Without the fix, the session ID changes. The tester's script waits for a ping on the wire, which a client no longer
+place and falls silent. Without the fix, the session ID changes. The reproduction script waits for a ping on the wire, which a client no longer
 sends, so a copy waits for the response to the read instead.
 
 **Cost.** Two small reads per second and one thread for each client. A response that takes over 4 s causes a reconnection; the limit was 6.7 s.

@@ -1,6 +1,6 @@
 # K3: tests released a port before binding it
 
-**Found.** An independent tester (a model) of start-up. With overlapping ranges forced, 4 of 4 pairs of test JVMs failed with "Address already in
+**Found.** An independent test of start-up. With overlapping ranges forced, 4 of 4 pairs of test JVMs failed with "Address already in
 use".
 
 **Cause.** `TestStore`, `ValkeyServer`, `TestCluster` and `TestRegistry` each probed a port and closed it. Another JVM, a cluster or an outgoing

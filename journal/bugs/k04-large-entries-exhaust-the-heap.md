@@ -1,6 +1,6 @@
 # K4: a small write to large rows ended every voter, at every start
 
-**Found.** An independent tester (a model) of the store found it. One request wrote an `int32` group to 2,200 users of 540 kB. Each voter exited with an
+**Found.** An independent test of the store found it. One request wrote an `int32` group to 2,200 users of 540 kB. Each voter exited with an
 `OutOfMemoryError`, and again whenever it replayed the entry. The expiry of such a group did the same without a request.
 
 **Cause.** An entry was limited by the size of its changes, but its transaction held every changed row until the end.

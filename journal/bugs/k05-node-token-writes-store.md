@@ -1,6 +1,6 @@
 # K5: a leaf's node token could write the store
 
-**Found.** An independent tester (a model) of the clients. A listener with the node token and an invented write token joined, and its writes were
+**Found.** An independent test of the clients. A listener with the node token and an invented write token joined, and its writes were
 committed.
 
 **Cause.** Every peer method but the two for operators required only the node token, including appends, votes and snapshots.
@@ -10,7 +10,7 @@ the log. An earlier release presents and accepts only the node token for replica
 absence a caller knows to connect again with the node token. A node accepts that token for replication only for 10 s after its own poll has reached
 such a voter of its shard. What a caller claims does not count, nor does an old listener, which might be the intruder.
 
-**Test.** `AuthorizationTest` has every method of the client and peer ports against every token. The tester's script passes. Three voters and an old
+**Test.** `AuthorizationTest` has every method of the client and peer ports against every token. The reproduction script passes. Three voters and an old
 listener with tokens were also rolled from 729a25e9 to this fix, back, and forward again, with the leader first and last: all 41 writes succeeded,
 commits paused for at most 2.1 s, and an old listener with only the node token could not join afterwards.
 

@@ -1,6 +1,6 @@
 # K6: the node token could write ZooKeeper's own znodes
 
-**Found by** an independent tester (a model) of responses. With only a leaf's token, a stock client created a quota for `/trimfan` and set its
+**Found by** an independent test of responses. With only a leaf's token, a stock client created a quota for `/trimfan` and set its
 statistics to malformed text. The next write ended all three members, with exit code 0, and each failed again when it replayed its log.
 
 **Cause.** The access policy covered only the znodes that trimfan creates. `/`, `/zookeeper` and `/zookeeper/quota` are open to every client

@@ -1,6 +1,6 @@
 # K7: a root without the registry dropped inline values
 
-**Found by** an independent tester (a model) of responses. A root that was cut off from the registry ignored every inline name that it did
+**Found by** an independent test of responses. A root that was cut off from the registry ignored every inline name that it did
 not know. A misspelled override, or a correct one whose feature a leaf announced between the parsing and the fan-out, was scored from the
 store and reported as complete.
 

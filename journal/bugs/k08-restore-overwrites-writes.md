@@ -1,6 +1,6 @@
 # K8: a restore overwrote acknowledged writes and deletions
 
-**Found.** An independent tester (a model) of the operator's tools wrote and deleted entities during `features restore`. Both calls succeeded,
+**Found.** An independent test of the operator's tools wrote and deleted entities during `features restore`. Both calls succeeded,
 the restore printed "Restored and verified", and the backup's rows were scored.
 
 **Cause.** An import replaced any entity. The target then equalled the source, so the verification passed.

@@ -1,6 +1,6 @@
 # K9: deployments above 1 MiB in all could not be restored or moved to a new epoch
 
-**Found by** an independent tester (a model) of the operator's tools. With long histories, `admin backup` succeeded and `admin restore` always failed
+**Found by** an independent test of the operator's tools. With long histories, `admin backup` succeeded and `admin restore` always failed
 with "the registry is unavailable". After the loss of two disks, a member never became ready.
 
 **Cause.** Both wrote every deployment in one `multi`, and ZooKeeper closes the connection at a request of 1 MiB. One model could reach that alone,

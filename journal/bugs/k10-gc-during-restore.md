@@ -1,6 +1,6 @@
 # K10: garbage collection during a restore deleted the stable version
 
-**Found by** an independent tester (a model) of recovery. `admin gc` ran during `admin restore`. Both exited with 0, and the stable version had no artifact.
+**Found by** an independent test of recovery. `admin gc` ran during `admin restore`. Both exited with 0, and the stable version had no artifact.
 
 **Cause.** A restore stores the artifacts before the deployments, and until then no version is in use.
 

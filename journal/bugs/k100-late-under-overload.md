@@ -1,6 +1,6 @@
 # Overload made responses late, and the benchmark passed
 
-**Found by** an independent tester (a model): `overload.json` with row reuse had 72% and 85% of its requests late, few refused, and passed. Record 11 has the same symptom.
+**Found by** an independent test: `overload.json` with row reuse had 72% and 85% of its requests late, few refused, and passed. Record 11 has the same symptom.
 
 **Causes.**
 

@@ -1,6 +1,6 @@
 # K101: a plain rollback undid a concurrent `rollback --to`
 
-**Found by** an independent tester (a model) of the operator's tools. With version 2 stable and 3 the canary, `rollback --to 1` and `rollback` ran within 50 ms. Both
+**Found by** an independent test of the operator's tools. With version 2 stable and 3 the canary, `rollback --to 1` and `rollback` ran within 50 ms. Both
 exited with 0, and version 2 was stable again.
 
 **Cause.** A rollback without `--to` chose its target in one transaction and applied it in another, so that a retry would not go back twice.

@@ -1,6 +1,6 @@
 # K102: a first `cluster start` that ended late deleted a cluster in use
 
-**Found.** An independent tester (a model) of the operator's tools suspended the first command, repeated it and loaded rows. When the first got SIGHUP, it killed
+**Found.** An independent test of the operator's tools suspended the first command, repeated it and loaded rows. When the first got SIGHUP, it killed
 the nodes and deleted `state/`.
 
 **Cause.** Its clean-up depended only on its own memory.

@@ -1,6 +1,6 @@
 # K103: concurrent starts left nodes that no command could find
 
-**Found.** An independent tester (a model) of the operator's tools ran two `cluster start` at once. `cluster stop` then missed three registry members.
+**Found.** An independent test of the operator's tools ran two `cluster start` at once. `cluster stop` then missed three registry members.
 
 **Cause.** Both launched a node, and the loser's PID replaced the winner's.
 

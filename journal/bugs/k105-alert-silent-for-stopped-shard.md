@@ -1,6 +1,6 @@
 # K105: no alert fired for a shard whose nodes had all stopped
 
-**Found by** an independent tester (a model) of the operator's tools. `TrimfanStoreUnwritable` fired with two voters down, but not with
+**Found by** an independent test of the operator's tools. `TrimfanStoreUnwritable` fired with two voters down, but not with
 three.
 
 **Cause.** The rule read only the nodes' own gauge, which then has no series.

@@ -1,6 +1,6 @@
 # K108: a stopping leaf deleted its successor's registration
 
-**Found by** an independent tester (a model) of the operator's tools, who started a leaf at a new address with the same ID, and then stopped the old one. The partition
+**Found by** an independent test of the operator's tools, who started a leaf at a new address with the same ID, and then stopped the old one. The partition
 had no registered leaf.
 
 **Cause.** Any update of a node's record replaced whichever record had its ID. The drain is such an update, so the old leaf became the owner again and

@@ -1,6 +1,6 @@
 # K109: after a restore into an emptied chroot, roots never registered again
 
-**Found by** an independent tester (a model) of the operator's tools. The chroot was deleted and restored while the nodes kept their sessions. No root was listed, so
+**Found by** an independent test of the operator's tools. The chroot was deleted and restored while the nodes kept their sessions. No root was listed, so
 `rollout promote` saw no traffic and promoted a failed canary.
 
 **Cause.** A node stored its record only after a connection or a change of that record.

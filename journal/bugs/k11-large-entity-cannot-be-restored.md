@@ -1,6 +1,6 @@
 # K11: a verified backup with an entity above 20 MiB could not be restored
 
-**Found.** An independent tester (a model) of the operator's tools wrote two groups of 10.5 MiB to one user. The backup succeeded, and its
+**Found.** An independent test of the operator's tools wrote two groups of 10.5 MiB to one user. The backup succeeded, and its
 restore into a replicated store timed out with "Connection reset by peer".
 
 **Cause.** An import is one change with the whole entity, and a batch has at most 20 MiB.

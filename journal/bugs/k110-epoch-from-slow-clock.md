@@ -1,6 +1,6 @@
 # K110: nodes ignored a registry that was restored with a slow clock
 
-**Found by** an independent tester (a model) of the operator's tools. The restoring machine's clock was 10 minutes behind the latest epoch, which the backup lacked. A
+**Found by** an independent test of the operator's tools. The restoring machine's clock was 10 minutes behind the latest epoch, which the backup lacked. A
 rollback was saved, and the leaf ignored it.
 
 **Cause.** The clock was the only bound on a lost epoch, and nodes drop lower revisions.

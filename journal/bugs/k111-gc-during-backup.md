@@ -1,6 +1,6 @@
 # K111: garbage collection failed a running backup
 
-**Found by** an independent tester (a model) of the operator's tools. `admin backup` exited with 1 and said that a version was garbage-collected.
+**Found by** an independent test of the operator's tools. `admin backup` exited with 1 and said that a version was garbage-collected.
 
 **Cause.** The backup read its index first, and assumed that the artifacts would still exist.
 

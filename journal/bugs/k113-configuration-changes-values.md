@@ -1,6 +1,6 @@
 # K113: a configuration file changed values
 
-**Found by** an independent tester (a model) of the operator's tools. `id: 1.10` became `1.1`, `partition: 010` became `8`, and `$$` in a
+**Found by** an independent test of the operator's tools. `id: 1.10` became `1.1`, `partition: 010` became `8`, and `$$` in a
 store's path became `$`. A second YAML document was ignored.
 
 **Cause.** The file's values were parsed as numbers and printed again, and picocli interpolates default values.

@@ -1,6 +1,6 @@
 # K114: a backup of a Valkey server that lost its rows meanwhile was "verified"
 
-**Found.** An independent tester (a model) of the operator's tools sent `FLUSHALL` during a backup, which saved 2,568 of 100,000 rows and exited with 0.
+**Found.** An independent test of the operator's tools sent `FLUSHALL` during a backup, which saved 2,568 of 100,000 rows and exited with 0.
 
 **Cause.** The server's history was checked only when the scan opened.
 

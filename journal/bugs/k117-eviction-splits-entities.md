@@ -1,6 +1,6 @@
 # K117: Valkey evicted an entity's row and metadata separately
 
-**Found.** An independent tester (a model) of the clients filled a `rebuildable` store with `allkeys-lru`. 850 of 5,000 rows were scored 35 s after their expiry,
+**Found.** An independent test of the clients filled a `rebuildable` store with `allkeys-lru`. 850 of 5,000 rows were scored 35 s after their expiry,
 and the rewrites of 802 evicted rows were skipped.
 
 **Cause.** They are two keys. A row without its metadata has no expiry, and metadata without its row still rejects older events.
@@ -10,7 +10,7 @@ removes it if no sweep has rewritten it. It also marks a key as one of two: a wr
 
 **Rejected.** One key per entity, which earlier releases could not read.
 
-A first version also required `maxmemory`, and failed the tester's script, which sets that after its writes.
+A first version also required `maxmemory`, and failed the reproduction script, which sets that after its writes.
 
 **Test.** `ValkeyEvictionTest`.
 

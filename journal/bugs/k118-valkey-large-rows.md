@@ -1,6 +1,6 @@
 # K118: a small write to many large Valkey rows ended a root
 
-**Found.** An independent tester (a model) of the clients wrote two values to each of 1,100 rows of 1 MiB. The root ran out of heap, and so did each start during
+**Found.** An independent test of the clients wrote two values to each of 1,100 rows of 1 MiB. The root ran out of heap, and so did each start during
 their expiry.
 
 **Cause.** As in [K4](k04-large-entries-exhaust-the-heap.md), the writer and the scan bounded their reads by count.

@@ -1,6 +1,6 @@
 # K119: a load dropped the rest of a gzip file
 
-Found by an independent tester (a model) of the clients and connectors. If a member was followed by a damaged or truncated header, by padding or by
+Found by an independent test of the clients and connectors. If a member was followed by a damaged or truncated header, by padding or by
 plain rows, the load wrote 1,000 of 2,000 rows and exited with 0. The JDK's `GZIPInputStream` takes any error in a later header for the end.
 
 Feature files and the row files of `model score` now use the decoder of Commons Compress, which refuses such bytes. It may throw after it

@@ -1,6 +1,6 @@
 # K12: `force-quorum` reported a false failure, and left the voting gate off if interrupted
 
-**Found by** an independent tester (a model) of the operator's tools. On the member that had not restarted, the quorum formed in 2 s, but the command
+**Found by** an independent test of the operator's tools. On the member that had not restarted, the quorum formed in 2 s, but the command
 waited 60 s and exited with 1. Interrupted meanwhile, it left its file, and in a later incident two members formed a quorum without an operator and lost
 an acknowledged version.
 

@@ -1,6 +1,6 @@
 # K120: a damaged gzip file stored wrong values
 
-Found by an independent tester (a model) of the clients and connectors. With one inverted bit, a load wrote 385,525 rows, some with wrong values, and then
+Found by an independent test of the clients and connectors. With one inverted bit, a load wrote 385,525 rows, some with wrong values, and then
 reported the checksum, which follows the data.
 
 `CompressedFiles` now decompresses a gzip or Zstandard file once before any row is read. A compressed pipe is copied to a temporary file for

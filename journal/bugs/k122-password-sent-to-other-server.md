@@ -1,6 +1,6 @@
 # K122: the cluster's Valkey password went to other servers
 
-**Found.** An independent tester (a model) of the clients copied the cluster's store to a server without a password, which received the cluster's five times.
+**Found.** An independent test of the clients copied the cluster's store to a server without a password, which received the cluster's five times.
 
 **Cause.** `TRIMFAN_FEATURE_STORE_PASSWORD` was the default for every URI.
 

@@ -1,6 +1,6 @@
 # K123: the Java client made no third attempt after a failed hedge
 
-**Found by** an independent tester (a model) of the clients. With one root paused and the hedge's root killed, calls timed out although a
+**Found by** an independent test of the clients. With one root paused and the hedge's root killed, calls timed out although a
 third root was healthy.
 
 **Cause.** A failed attempt was repeated only if no other was open, and the hedge had replaced the timer that watched the first.

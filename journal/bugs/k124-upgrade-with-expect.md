@@ -1,6 +1,6 @@
 # K124: `curl --http2` got 408 for a body over 1 MiB
 
-**Found by** an independent tester (a model) of the clients. curl sends `Upgrade: h2c` and `Expect: 100-continue` together for such a body,
+**Found by** an independent test of the clients. curl sends `Upgrade: h2c` and `Expect: 100-continue` together for such a body,
 and never sent it.
 
 **Cause.** Armeria upgrades first, and then sends 100 in HTTP/2.

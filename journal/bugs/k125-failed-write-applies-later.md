@@ -1,6 +1,6 @@
 # K125: a failed write undid later acknowledged changes
 
-**Found.** An independent tester (a model) of the store cut one root off for 11 s. The client's write failed with 503, so it repeated the write on
+**Found.** An independent test of the store cut one root off for 11 s. The client's write failed with 503, so it repeated the write on
 another root, and then changed one post and deleted another. When the cut ended, both had the first write's value again.
 
 **Cause.** The kernel kept retransmitting the batch after the root had closed the connection and failed the call. A shard applied a batch however late it came.
@@ -17,7 +17,7 @@ longer fails a call while its changes for other shards are pending.
 **Cost.** Batches have a format version 2, which a client sends only once the shard has [rule version 2](../rule-versions.md). The deadline binds only
 a call that the root has failed: if the client stops waiting first, the root may still run it.
 
-## Two leads of the same tester
+## Two suspicions from the same test
 
 - A deletion with an event time over 7 days old was forgotten at once. After a new write of one group, an older write then restored another.
   A tombstone now also records its commit, and lasts 7 days from that, for 24 more bytes. Test: `ChangeRuleTest.oldDeletionIsRememberedForTheRetentionAfterItsCommit`.

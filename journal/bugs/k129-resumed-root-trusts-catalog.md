@@ -1,6 +1,6 @@
 # K129: a resumed root wrote with a removed TTL
 
-**Found by** an independent tester (a model) of the root's fixes. A root was paused for 35 s while a default TTL was removed. It applied
+**Found by** an independent test of the root's fixes. A root was paused for 35 s while a default TTL was removed. It applied
 that TTL to a write that had waited in its socket.
 
 **Cause.** [K35's fix](k35-write-with-outdated-catalog.md) trusted the registry client's connection flag, which stays true for a moment

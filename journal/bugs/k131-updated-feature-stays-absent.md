@@ -1,6 +1,6 @@
 # K131: an update of one of several omitted features was never scored
 
-**Found by** an independent tester (a model) of the root's fixes. A row omitted two retired features. One was reloaded by an update and
+**Found by** an independent test of the root's fixes. A row omitted two retired features. One was reloaded by an update and
 restored, but the candidate stayed `GROUP_NOT_WRITTEN`.
 
 **Cause.** The update stored its value in the omitting layout. The layout that omits only the other feature did not exist in the store, and

@@ -1,6 +1,6 @@
 # K133: writes that omitted different features ended a store node
 
-**Found by** an independent tester (a model) of the root's fixes. With 20 retired features in a group of 1,400, which rows lacked
+**Found by** an independent test of the root's fixes. With 20 retired features in a group of 1,400, which rows lacked
 independently, 52 small writes exhausted a node's heap, and so did its restart.
 
 **Cause.** [K34's first fix](k34-placeholder-zeros-scored.md) made a layout for each set of omitted features. Its limit of 64 was per call,

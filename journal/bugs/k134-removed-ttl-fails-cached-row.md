@@ -1,6 +1,6 @@
 # K134: a cached row whose TTL was removed failed in an outage
 
-**Found by** an independent tester (a model) of the root's fixes. A row was written again with the same values and no TTL. The store was
+**Found by** an independent test of the root's fixes. A row was written again with the same values and no TTL. The store was
 down at its former expiry time, and the root listed it as `FETCH_FAILED`.
 
 **Cause.** The root advanced the cached row to the new revision without a fetch, and kept the old expiry time. That was a harmless lower

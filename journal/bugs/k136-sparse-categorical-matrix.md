@@ -1,6 +1,6 @@
 # K136: a sparse matrix with a categorical column passed as dense
 
-Found by an independent tester (a model) of model import and feature files. XGBoost omits code 0 from a sparse matrix, and 355 and 1,480 of 3,000 scores were wrong.
+Found by an independent test of model import and feature files. XGBoost omits code 0 from a sparse matrix, and 355 and 1,480 of 3,000 scores were wrong.
 
 The evidence for a dense array came only from numeric splits, which had seen no zeros. And any `feature_types` without `q` counted as a
 data frame's, although a matrix of categories has only `c`.

@@ -1,6 +1,6 @@
 # K137: the category "None" was scored as missing
 
-Found by an independent tester (a model) of model import and feature files. For the categories `"0"`, `"1"`, `"2"` and `"None"`, the draft had a nullable `int32`, the load
+Found by an independent test of model import and feature files. For the categories `"0"`, `"1"`, `"2"` and `"None"`, the draft had a nullable `int32`, the load
 stored null for the last, and 225 of 900 served scores were wrong. The importer knew the texts that a load converts to numbers, but not those that it
 converts to null.
 

@@ -1,6 +1,6 @@
 # K138: a header that was joined to a row exchanged columns
 
-Found by an independent tester (a model) of model import and feature files. If `a.csv` has no final line break, `cat a.csv b.csv` gives a line such as
+Found by an independent test of model import and feature files. If `a.csv` has no final line break, `cat a.csv b.csv` gives a line such as
 `2,2,200id,views,likes`. Its integer ID ruled out a header, `--max-errors` skipped it, and every later row had its columns exchanged.
 
 `CsvHeaderCheck` also examines the last fields of a line with surplus fields. After a quoted last value the line is not valid CSV, so the tokenizer

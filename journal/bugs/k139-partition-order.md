@@ -2,7 +2,7 @@
 
 ## First fix: fewer guesses
 
-Found by an independent tester (a model) of model import and feature files. A load stored the older row for `version=1.9` and `version=1.10`, `timestamp=31012027`,
+Found by an independent test of model import and feature files. A load stored the older row for `version=1.9` and `version=1.10`, `timestamp=31012027`,
 `expires=` above `date=`, and `batch=` or `hour=` above an opposite date. `top2000-31-01-27` passed for a date in 2000.
 
 `NameAge` guessed too much, and did not check that the sort had compared the numbers as it had. These guesses are deleted:

@@ -1,6 +1,6 @@
 # K140: a damaged gzip file passed as truncated
 
-Found by an independent tester (a model) of model import and feature files. One inverted bit made the decoder miss the end of the last block and read the trailer as data.
+Found by an independent test of model import and feature files. One inverted bit made the decoder miss the end of the last block and read the trailer as data.
 Running out of input counted as truncation, so the rows were written, one with 4715 instead of 471217.
 
 | Rule | Result |

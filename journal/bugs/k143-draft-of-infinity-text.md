@@ -1,6 +1,6 @@
 # K143: a column with Infinity was drafted as a string
 
-Found by an independent tester (a model) of model import and feature files. The load then refused every JSON row. `ColumnProfile` rejects Java's suffixes `d` and `f` before it parses a
+Found by an independent test of model import and feature files. The load then refused every JSON row. `ColumnProfile` rejects Java's suffixes `d` and `f` before it parses a
 number, which also rejected `Infinity` and `inf`.
 
 These texts now count as non-finite, so a column of numbers is omitted with a note, and a column of words stays a string. A Parquet array with a null

@@ -1,6 +1,6 @@
 # K151: a batch without a deadline undid later acknowledged changes
 
-**Found.** An independent tester (a model) of the fix of [K125](k125-failed-write-applies-later.md) restarted a follower that could not reach the other voters, and then cut a root
+**Found.** An independent test of the fix of [K125](k125-failed-write-applies-later.md) restarted a follower that could not reach the other voters, and then cut a root
 off. The root's failed write arrived after later changes, and undid them.
 
 **Cause.** The client took the shard's time from the target node alone. That follower had none, so the batch had no deadline, as in a shard of rule version 1.

@@ -1,6 +1,6 @@
 # K152: a root scored superseded rows after an override had emptied a running member's log
 
-**Found.** An independent tester (a model) of the fix of [K39](k39-feed-after-old-disks.md) damaged a table of a running single member, ran `override-vote-guard`, and loaded
+**Found.** An independent test of the fix of [K39](k39-feed-after-old-disks.md) damaged a table of a running single member, ran `override-vote-guard`, and loaded
 the rows again. A root kept scoring the old rows, and its own write failed for lack of a layout.
 
 **Cause.** Clients check the log and send their layouts again only after a handshake. A node reopens a failed replica in the same process, and its

@@ -1,6 +1,6 @@
 # K153: held updates took an entity past its limit
 
-**Found.** An independent tester (a model) of the store set 105 MiB of an entity by updates with event times. After an expiry or an older deletion,
+**Found.** An independent test of the store set 105 MiB of an entity by updates with event times. After an expiry or an older deletion,
 the entity had 140 MiB, and every backup failed.
 
 **Cause.** A removal turns newer updates into held ones, which are stored in Base64. Only writes and updates are checked against the limit.
@@ -9,7 +9,7 @@ the entity had 140 MiB, and every backup failed.
 
 **Rejected.** Dropping the held updates that do not fit would refuse nothing, but would silently lose acknowledged updates.
 
-**Test.** `ChangeRuleTest.entityStaysWithinItsLimitWhenADeletionHoldsItsUpdates`. The tester's set-up now gets `TOO_LARGE` for its last update,
+**Test.** `ChangeRuleTest.entityStaysWithinItsLimitWhenADeletionHoldsItsUpdates`. The reproduction's set-up now gets `TOO_LARGE` for its last update,
 so its script was rerun with that answer accepted.
 
 **Cost.** Timed updates can fill about 94 MiB of an entity instead of 126. A change of an entity above 63 MiB decodes it once more.

@@ -1,6 +1,6 @@
 # K154: a replayed stream restored an expired group
 
-**Found.** An independent tester (a model) of the store delivered two writes with one event time and a TTL, and again after the expiry. Both applied again.
+**Found.** An independent test of the store delivered two writes with one event time and a TTL, and again after the expiry. Both applied again.
 
 **Cause.** The fix of [K96](k96-skipped-rows-misreported.md) kept only the last write's hash, so the first write counted as a new one.
 

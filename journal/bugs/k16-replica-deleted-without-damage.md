@@ -1,6 +1,6 @@
 # K16: a full temporary directory deleted an intact replica
 
-**Found.** An independent tester (a model) of start-up. The node deleted its replica 24 times, and did not recover when the space returned.
+**Found.** An independent test of start-up. The node deleted its replica 24 times, and did not recover when the space returned.
 
 **Cause.** RocksDB's library was extracted in a class initializer, which fails for good. The supervisor counted every failure as damage.
 
@@ -9,7 +9,7 @@ permissions, descriptors, memory or space, another store's log, or an I/O error 
 Ratis deletes a segment that it cannot open for any reason, so `LogFiles` opens each first.
 
 **Test.** `ThreadFailureTest.aNodeDoesNotStartWithoutItsTemporaryDirectory`, `DamagedFileTest.aReplicaThatFailsWithoutDamageIsKept` and
-`ReplicaFailuresTest`. The tester's script passes.
+`ReplicaFailuresTest`. The reproduction script passes.
 
 **Limit.** The JDK and RocksDB report errno only as text, which is matched in English. An unrecognized failure to open still deletes the replica, and
 as before only while the other voters have a leader.

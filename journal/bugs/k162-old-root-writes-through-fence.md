@@ -1,6 +1,6 @@
 # K162: a root of 252ab9c wrote through the fence
 
-**Found.** An independent tester (a model) of the operator's tools copied the Valkey store of such a root. A later write and a deletion got 200, and the target lacked both.
+**Found.** An independent test of the operator's tools copied the Valkey store of such a root. A later write and a deletion got 200, and the target lacked both.
 
 **Cause.** That release has neither the replica count nor the fence keys that stop later ones.
 
@@ -14,6 +14,6 @@ entity, so the fence now renames that index and puts a string in its place. This
 history, which would stop the upgrade of a store whose roots are already down.
 
 **Test.** `ValkeyStandaloneSafetyTest.fenceIsAnInvalidLayoutIdForOldWritersOnly` checks the field, and
-`fenceBlocksTheExpiriesThatOldWritersUpdateAndKeepsThem` the index. Only the tester's script runs the old root.
+`fenceBlocksTheExpiriesThatOldWritersUpdateAndKeepsThem` the index. Only the reproduction script runs the old root.
 
 **Cost.** The old root's error does not name the fence. A failed write of 729a25e9 may still change its first entity in the source, without indexing its expiry.

@@ -1,6 +1,6 @@
 # K163: a failed copy removed the fence of a successful one
 
-**Found.** An independent tester (a model) of the operator's tools started a second copy while the first one's target stalled. When the first timed out, the source took writes
+**Found.** An independent test of the operator's tools started a second copy while the first one's target stalled. When the first timed out, the source took writes
 again, which the second's target lacked.
 
 **Cause.** The fence was a flag without an owner.

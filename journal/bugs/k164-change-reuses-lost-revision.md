@@ -1,6 +1,6 @@
 # K164: nodes ignored a change that had the revision of a lost one
 
-**Found.** An independent tester (a model) of the operator's tools restarted the registry from disks that lacked one deployment, and rolled back before the nodes reconnected.
+**Found.** An independent test of the operator's tools restarted the registry from disks that lacked one deployment, and rolled back before the nodes reconnected.
 They kept serving the lost version.
 
 **Cause.** A node reported only a revision below one that it had seen.

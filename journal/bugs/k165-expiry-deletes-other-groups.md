@@ -1,6 +1,6 @@
 # K165: one group's expiry deleted an entity's other groups
 
-**Found.** An independent tester (a model) of the operator's tools let a group of 100,000 entities expire in one second, on a `rebuildable` store with `allkeys-lru` and no memory
+**Found.** An independent test of the operator's tools let a group of 100,000 entities expire in one second, on a `rebuildable` store with `allkeys-lru` and no memory
 limit. 75,104 entities lost their permanent group too.
 
 **Cause.** The fix of [K117](k117-eviction-splits-entities.md) made the server delete a row's key a second after its first expiry, unless a sweep came sooner.

@@ -1,6 +1,6 @@
 # K166: a restored SQLite file got the log of the file that it replaced
 
-**Found.** An independent tester (a model) of the operator's tools moved a restored file over a running root's, and restarted the root as documented. It served the replaced rows.
+**Found.** An independent test of the operator's tools moved a restored file over a running root's, and restarted the root as documented. It served the replaced rows.
 
 **Cause.** SQLite neither checkpoints nor deletes the log of a moved database, and applies a log to any file of the right name.
 

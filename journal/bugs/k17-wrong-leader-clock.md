@@ -1,6 +1,6 @@
 # K17: one leader's wrong clock deleted live rows
 
-**Found.** The project's records suspected it, and an independent tester (a model) of the store showed it. A voter whose clock was 2 days
+**Found.** The project's records suspected it, and an independent test of the store showed it. A voter whose clock was 2 days
 ahead led for seconds. A row with a TTL of a day was gone from every replica, and a deletion from that time blocked later writes.
 
 **Cause.** An entry's commit time was the leader's wall clock.

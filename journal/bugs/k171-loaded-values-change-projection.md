@@ -1,6 +1,6 @@
 # K171: a slow store after a rollback gave wrong scores
 
-**Found by** an independent tester (a model) of the engine's fixes. With row reuse, 40 scores of a complete response used values that had
+**Found by** an independent test of the engine's fixes. With row reuse, 40 scores of a complete response used values that had
 been superseded 39 s earlier, under the newest revisions. No release had this bug.
 
 **Cause.** [K77's fix](k77-canary-failed-cached-rows.md) keeps a row whose newly required group is stale if its fetch fails. A later load of

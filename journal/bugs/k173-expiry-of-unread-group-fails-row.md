@@ -1,6 +1,6 @@
 # K173: in an outage, the expiry of an unread group fails the whole row (open)
 
-**Found by** an independent tester (a model) of the engine's fixes. [K21's fix](k21-expired-row-scored.md) causes it, and had recorded it as a cost. It stays, because the
+**Found by** an independent test of the engine's fixes. [K21's fix](k21-expired-row-scored.md) causes it, and had recorded it as a cost. It stays, because the
 bug that it replaced scored expired values.
 
 **Cause.** A read returns one expiry time per row, so a root cannot tell which group has expired.

@@ -1,6 +1,6 @@
 # K18: a single member dropped the writes after a damaged bit
 
-**Found.** An independent tester (a model) of the store. The node truncated 100 intact entries, and served an overwritten and a deleted row as
+**Found.** An independent test of the store. The node truncated 100 intact entries, and served an overwritten and a deleted row as
 healthy.
 
 **Cause.** Ratis ends the log at the first damage, so that a torn last entry is harmless. That is safe only with other voters.
@@ -9,7 +9,7 @@ healthy.
 log before Ratis can change it, and refuses if the snapshot and the log do not reach that index. Without the file, as after an upgrade, it refuses any
 damage. `override-vote-guard` accepts the intact part of a damaged last segment, and an empty replica after other damage.
 
-**Test.** `SingleMemberTest`, with a flipped bit, a truncation and a torn last entry. The tester's script passes.
+**Test.** `SingleMemberTest`, with a flipped bit, a truncation and a torn last entry. The reproduction script passes.
 
 **Rejected.** Telling a torn entry from a damaged one by the bytes after it. A damaged length, a truncation and a missing segment all look torn.
 

@@ -1,6 +1,6 @@
 # K181: after an expiry, changes with the same event time were lost
 
-**Found.** An independent tester (a model) of the store gave several changes of a post one event time, around an expiry. After a write without a time had
+**Found.** An independent test of the store gave several changes of a post one event time, around an expiry. After a write without a time had
 restored the post, a deletion and an update were `STALE_EVENT`. So was a new write after a deletion. And a replay of a write, a deletion and a write restored the expired post.
 
 **Cause.** An expiry added 1 ms to the group's write time, to stop redeliveries. Deletions and updates took that for an event. A deletion also

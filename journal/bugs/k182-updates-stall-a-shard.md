@@ -1,6 +1,6 @@
 # K182: one call of small updates stopped a shard for seconds
 
-**Found.** An independent tester (a model) of the store set one counter of 20,000 posts with 1,400 features each. Another root's writes stalled for 7.8 s, and its
+**Found.** An independent test of the store set one counter of 20,000 posts with 1,400 features each. Another root's writes stalled for 7.8 s, and its
 reads of nonexistent posts failed. 15,000 updates of one user of 5 MB stalled the shard for 36 s.
 
 **Cause.** A log entry was limited by the bytes of its changes, but an update's time grows with the stored entity. No proof completes while an entry is applied.

@@ -1,6 +1,6 @@
 # K183: an election during a voter's replacement stopped the shard for good
 
-**Found.** An independent tester (a model) of the store killed the leader during `replace-store-voter`. No node became leader again, also after restarts and overrides.
+**Found.** An independent test of the store killed the leader during `replace-store-voter`. No node became leader again, also after restarts and overrides.
 
 **Cause.** The joint configuration has the new voter twice: as a voter, and as a listener of the old configuration. Ratis 3.3.1 then creates two appenders
 for it in every new leader, which fails an assertion.

@@ -1,6 +1,6 @@
 # K184: a promoted listener that lagged rejected every vote
 
-**Found.** An independent tester (a model) of the store cut the new voter off for 0.8 s during `replace-store-voter`, and then killed the leader. The two
+**Found.** An independent test of the store cut the new voter off for 0.8 s during `replace-store-voter`, and then killed the leader. The two
 remaining voters elected none.
 
 **Cause.** The change commits without the new voter. Ratis keeps it a listener until its own log has the final configuration, and a listener rejects all

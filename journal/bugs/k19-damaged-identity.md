@@ -1,6 +1,6 @@
 # K19: a single member overwrote its damaged identity
 
-**Found.** An independent tester (a model) of recovery. The node took a new store ID, and could never open its intact log.
+**Found.** An independent test of recovery. The node took a new store ID, and could never open its intact log.
 
 **Cause.** A damaged `identity.json` counted as an empty disk, and a store whose founders are all empty is created anew.
 
@@ -8,6 +8,6 @@
 writes the file again once another node has reported the founders' disk IDs. If none has them, new nodes join by the ID alone. That also covers the
 loss of the file on all three voters.
 
-**Test.** `SingleMemberTest.aMemberWithoutAnIntactIdentityKeepsItsStore`. The tester's script passes.
+**Test.** `SingleMemberTest.aMemberWithoutAnIntactIdentityKeepsItsStore`. The reproduction script passes.
 
 **Cost.** Without the file, nothing checks `--id` against the directory, as before.

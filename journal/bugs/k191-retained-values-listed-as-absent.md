@@ -1,6 +1,6 @@
 # K191: a root that had missed `retire --undo` listed stored values as absent
 
-**Found by** an independent tester (a model) of the core. A root was paused while a retirement was undone and a model that reads the feature was deployed. Without the registry, it then
+**Found by** an independent test of the core. A root was paused while a retirement was undone and a model that reads the feature was deployed. Without the registry, it then
 listed all 40 candidates as `GROUP_NOT_WRITTEN`, although their rows had the value. [K192](k192-limit-on-omission-sets.md) and [K193](k193-undo-empties-cache.md) have the same cause.
 
 **Cause.** [K131's fix](k131-updated-feature-stays-absent.md) converted a row when it was fetched, by the catalog's list of retired features. That list changes, and can be out of date.
@@ -11,7 +11,7 @@ depends only on definitions, from the catalog or a leaf's signature. A row with 
 
 Other options:
 
-- Reading the presence bit during the projection, as the tester suggested, needs the values, which a root often lacks. Loading them later would change a projection in the middle of a fan-out, as in K171.
+- Reading the presence bit during the projection needs the values, which a root often lacks. Loading them later would change a projection in the middle of a fan-out, as in K171.
 - Converting to the full layout, with a list of placeholders, scores zeros wherever that list is lost. A lost record here only makes a value absent.
 
 **Tests.** `OmissionResolverTest`, which compares plain and reuse payloads with those of complete rows, and `OmittedFeatureTest.conversionOfAnOmittingLayoutEqualsARowThatWasWrittenInTheTargetLayout`.

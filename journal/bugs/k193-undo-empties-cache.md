@@ -1,6 +1,6 @@
 # K193: `retire --undo` during an outage of the store failed every cached row
 
-**Found by** an independent tester (a model) of the core. Four seconds into an outage, undoing the retirement of a feature that no model read made all 40 cached candidates `FETCH_FAILED`.
+**Found by** an independent test of the core. Four seconds into an outage, undoing the retirement of a feature that no model read made all 40 cached candidates `FETCH_FAILED`.
 
 **Cause.** Cached rows had been converted by the earlier list of retired features, so a root emptied its cache.
 

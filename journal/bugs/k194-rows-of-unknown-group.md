@@ -1,6 +1,6 @@
 # K194: rows that were cached before the root knew their group stayed absent
 
-**Found by** an independent tester (a model) of the core. A root with an outdated catalog fetched rows of a new group that omit one retired feature and have another. After that one was restored and
+**Found by** an independent test of the core. A root with an outdated catalog fetched rows of a new group that omit one retired feature and have another. After that one was restored and
 deployed, all 40 candidates were `GROUP_NOT_WRITTEN` for as long as they stayed cached.
 
 **Cause.** Without the group's definition, the root could not tell an omitting layout from an ordinary one, and the change feed kept the rows current.

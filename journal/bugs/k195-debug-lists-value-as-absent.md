@@ -1,6 +1,6 @@
 # K195: `debug_inputs` listed a stored value as absent
 
-**Found by** an independent tester (a model) of the core. A row that omitted one retired feature had every retired feature of the group under `_absent`.
+**Found by** an independent test of the core. A row that omitted one retired feature had every retired feature of the group under `_absent`.
 
 **Cause.** `InputWriter` decided by the layout, which is the same for all sets of omissions.
 

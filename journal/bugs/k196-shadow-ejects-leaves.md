@@ -1,6 +1,6 @@
 # K196: a slow shadow made roots eject healthy leaves
 
-**Found by** an independent tester (a model) of the core. With a deadline of 1 s and a shadow of 150 ms, a root counted about 175 ejections in 31 s, and the leaves received 1.13 times their required bytes.
+**Found by** an independent test of the core. With a deadline of 1 s and a shadow of 150 ms, a root counted about 175 ejections in 31 s, and the leaves received 1.13 times their required bytes.
 
 **Cause.** A leaf sent no progress reports during a shadow frame, so that the calls behind it would fail over. Failovers are outside the byte budget.
 

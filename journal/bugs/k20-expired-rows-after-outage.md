@@ -1,6 +1,6 @@
 # K20: the store returned expired rows after an outage
 
-**Found.** An independent tester (a model) that checked clients' histories paused all store nodes for 50 s. Rows that had expired meanwhile
+**Found.** An independent test that checked clients' histories paused all store nodes for 50 s. Rows that had expired meanwhile
 were scored again, 45 s after their expiry.
 
 **Cause.** A read judged expiry by the last applied entry's time, and assumed that it was at most a tick older than the proof. After an outage,

@@ -1,6 +1,6 @@
 # K203: an unread categorical column hid a changed category code
 
-**Found by** an independent tester (a model) of clients and connectors. `model deploy` accepted a LightGBM version with shifted codes, and
+**Found by** an independent test of clients and connectors. `model deploy` accepted a LightGBM version with shifted codes, and
 200 of 200 scores were wrong.
 
 **Cause.** [K141's fix](k141-unread-category-list.md) guessed that an unread column outside the catalog has a string list if its range fits.

@@ -1,6 +1,6 @@
 # K204: rotated, zoned and 12-hour names selected the older row
 
-**Found by** an independent tester (a model) of clients and connectors. A load stored the older row for `posts.jsonl.2` and `.1`, for times
+**Found by** an independent test of clients and connectors. A load stored the older row for `posts.jsonl.2` and `.1`, for times
 with different UTC offsets or with PM, and for a day above the name of a month.
 
 **Cause.** `NameAge` took each of these numbers for ascending.

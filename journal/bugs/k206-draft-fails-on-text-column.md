@@ -1,6 +1,6 @@
 # K206: a draft failed on a caption such as `1,000`
 
-**Found by** an independent tester (a model) of clients and connectors. `catalog infer` exited with 1 or omitted a CSV text column, if one
+**Found by** an independent test of clients and connectors. `catalog infer` exited with 1 or omitted a CSV text column, if one
 value resembled a number with a comma or an array.
 
 **Cause.** Without a catalog, every column went through the rules for decimal marks and arrays.

@@ -1,6 +1,6 @@
 # K21: an expired row was scored during a fault
 
-**Found by** an independent tester (a model) of the cluster under faults. With two voters down, a root scored a row 26.6 s after an expiry
+**Found by** an independent test of the cluster under faults. With two voters down, a root scored a row 26.6 s after an expiry
 time that it had cached with the row.
 
 **Cause.** At its expiry an entry only became `CHANGED`, and a changed entry stands in for a failed fetch until it is 29 s old. A row from a

@@ -1,6 +1,6 @@
 # K22: an update that overtook its group's write was lost
 
-**Found.** The project's records had it, and an independent tester (a model) of the connectors confirmed it on all three stores. The tester
+**Found.** The project's records had it, and an independent test of the connectors confirmed it on all three stores. The test
 also found an order that lost the update with nothing in `skipped`: write(1), update(4), delete(2), write(3). Both of the project's checks
 hid it by delivering every event twice.
 

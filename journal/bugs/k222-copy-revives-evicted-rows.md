@@ -1,6 +1,6 @@
 # K222: a copy made rows permanent whose expiry had been evicted
 
-**Found by** an independent tester (a model) of the operator's tools. After a backup, a copy or a change to `noeviction`, 106 of 4,000
+**Found by** an independent test of the operator's tools. After a backup, a copy or a change to `noeviction`, 106 of 4,000
 expired rows of a `rebuildable` store were scored for good.
 
 **Cause.** Only fetches and writes dropped a marked row without its metadata, and only while the policy evicted.

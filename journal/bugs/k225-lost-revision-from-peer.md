@@ -1,6 +1,6 @@
 # K225: a leaf ignored a registry that had lost a change which a root had passed on
 
-**Found by** an independent tester (a model) of the operator's tools. A leaf got a promotion from a root. The registry returned with old
+**Found by** an independent test of the operator's tools. A leaf got a promotion from a root. The registry returned with old
 disks, and the root restarted. The leaf then ignored a rollback.
 
 **Cause.** A node [reported](k164-change-reuses-lost-revision.md) only lost revisions that it had itself read from the registry.

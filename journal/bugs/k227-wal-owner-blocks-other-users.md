@@ -1,6 +1,6 @@
 # K227: the record of a SQLite log kept other users out
 
-**Found by** an independent tester (a model) of the operator's tools. After a process with umask 077 had opened a shared store, another
+**Found by** an independent test of the operator's tools. After a process with umask 077 had opened a shared store, another
 user's backup failed.
 
 **Cause.** `FILE-wal-owner` was created with the process's umask.

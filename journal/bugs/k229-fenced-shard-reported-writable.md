@@ -1,6 +1,6 @@
 # K229: a fenced shard was reported as writable
 
-**Found by** an independent tester (a model) of the operator's tools. After a killed copy, every write was refused, but neither
+**Found by** an independent test of the operator's tools. After a killed copy, every write was refused, but neither
 `store-status` nor an alert showed it.
 
 **Cause.** The status did not read the fence.

@@ -1,6 +1,6 @@
 # K23: a redelivered write restored a deleted post
 
-**Found.** An independent tester (a model) of the connectors wrote a post with an event time 5 s ahead, deleted it without one, and repeated
+**Found.** An independent test of the connectors wrote a post with an event time 5 s ahead, deleted it without one, and repeated
 the write. The post was scored again. On Valkey, a race between two roots did the same with correct clocks.
 
 **Cause.** The deletion removed every group, but its tombstone had the commit time, which can precede the removed events.

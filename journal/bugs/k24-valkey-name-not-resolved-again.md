@@ -1,6 +1,6 @@
 # K24: roots stayed on the old Valkey primary
 
-**Found.** An independent tester (a model) of the connectors moved the URI's host name to a promoted replica. 60 s later a root still scored the old primary's
+**Found.** An independent test of the connectors moved the URI's host name to a promoted replica. 60 s later a root still scored the old primary's
 rows, and had sent no DNS query.
 
 **Cause.** Lettuce uses Netty's DNS resolver when that is on the class path. It caches for the record's TTL, reads the hosts file once, and ignores

@@ -1,6 +1,6 @@
 # K241: a failed canary was promoted after the root that had observed it stopped
 
-**Found by** an independent tester (a model) of the root's and the registry's fixes. One root had all the traffic and another was idle. With the first stopped, the verdict `fail` became `inconclusive`, which only warns.
+**Found by** an independent test of the root's and the registry's fixes. One root had all the traffic and another was idle. With the first stopped, the verdict `fail` became `inconclusive`, which only warns.
 
 **Cause.** [K83's fix](k83-promotion-without-roots.md) noticed only roots that start.
 

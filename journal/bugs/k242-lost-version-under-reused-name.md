@@ -1,6 +1,6 @@
 # K242: a leaf without the registry scored a lost version under its successor's name
 
-**Found by** an independent tester (a model) of the root's and the registry's fixes. The registry lost a canary's publication, and another
+**Found by** an independent test of the root's and the registry's fixes. The registry lost a canary's publication, and another
 file was deployed under that version, which the runbook warns against. A leaf that reached only a root served the old content under that
 name.
 

@@ -1,6 +1,6 @@
 # K243: rows of a group that the root had not known stayed absent for 27 s
 
-**Found by** an independent tester (a model) of the root's and the registry's fixes. This is [K194](k194-rows-of-unknown-group.md) without the wait.
+**Found by** an independent test of the root's and the registry's fixes. This is [K194](k194-rows-of-unknown-group.md) without the wait.
 
 **Cause.** Its first fix only gave such rows a TTL.
 

@@ -1,6 +1,6 @@
 # K244: many sets of omitted features emptied a root's cache
 
-**Found by** an independent tester (a model) of the root's and the registry's fixes. 66,000 rows each omitted another subset of 17 retired features. The root emptied its cache, so an outage of the store then failed rows that it had just scored.
+**Found by** an independent test of the root's and the registry's fixes. 66,000 rows each omitted another subset of 17 retired features. The root emptied its cache, so an outage of the store then failed rows that it had just scored.
 
 **Cause.** Since [K191's fix](k191-retained-values-listed-as-absent.md), each set is a shape, and the index has 16 bits for a shape. When the numbers ran out, `RowTable` dropped every row.
 
@@ -14,6 +14,6 @@ Rejected:
 
 **Tests.** `OmissionResolverTest.manySetsOfOmissionsDoNotEmptyTheCache` inserts 131,070 shapes. A popular row and the latest 40,000 must stay, and every remaining row must have its own shape.
 It replaces an expected failure that asked only for any one of the oldest rows. `layoutsOfIncompleteRowsAreBounded`, which K191's fix had deleted, is back with a bound of 2 instead of 66.
-The tester's script passes.
+The reproduction script passes.
 
 **Cost.** Two scans of the index per 16,386 new shapes, during which insertions wait. The cache still holds at most 65,535 shapes, which is now a stated limit.

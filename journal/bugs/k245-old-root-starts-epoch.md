@@ -1,6 +1,6 @@
 # K245: a root of 0.1 made a canary by user start an epoch
 
-**Found by** an independent tester (a model) of the root's and the registry's fixes. All leaves then loaded their versions again.
+**Found by** an independent test of the root's and the registry's fixes. All leaves then loaded their versions again.
 
 **Cause.** Such a root passes on record version 1, which has the same revision and no canary. A leaf that got it before the registry's record reported a lost change.
 

@@ -1,6 +1,6 @@
 # K246: in an outage of the store, a paused leaf cost its whole partition
 
-**Found by** an independent tester (a model) of the root's and the registry's fixes. The healthy replica lacked 5 of 85 rows, whose values the root had dropped. The partition was missing in 5 and 6 of 8 pauses.
+**Found by** an independent test of the root's and the registry's fixes. The healthy replica lacked 5 of 85 rows, whose values the root had dropped. The partition was missing in 5 and 6 of 8 pauses.
 
 **Cause.** Since [K172's fix](k172-outage-fails-rows-that-leaves-hold.md), the frame for the other replica needs those values. The call then waited for the paused leaf, and counted the replica as tried.
 

@@ -1,6 +1,6 @@
 # K25: a write was acknowledged without a disconnected replica
 
-**Found.** An independent tester (a model) of the connectors cut a replica off, and then restarted the primary, let its backlog expire, or connected another
+**Found.** An independent test of the connectors cut a replica off, and then restarted the primary, let its backlog expire, or connected another
 replica. A write got 200 at once, and the failover lost it.
 
 **Cause.** The history held only a count of replicas, and reset it whenever the replication ID changed, which the same primary does too.

@@ -1,6 +1,6 @@
 # K251: an unread `string` feature hid a changed category code
 
-**Found by** an independent tester (a model) of the fixes to files and connectors. A column was coded as integers in training, never read,
+**Found by** an independent test of the fixes to files and connectors. A column was coded as integers in training, never read,
 and a `string` in the catalog. A version with shifted codes of another column was deployed, and scored wrongly.
 
 **Cause.** The check trusted the catalog's type for an unread column, which then took the other column's list.

@@ -1,6 +1,6 @@
 # K255: the record of a SQLite log from an earlier build was ignored
 
-**Found by** an independent tester (a model) of the fixes to files and connectors. A file that was restored after a kill of commit 0b1c321a
+**Found by** an independent test of the fixes to files and connectors. A file that was restored after a kill of commit 0b1c321a
 got the old log.
 
 **Cause.** [K201's fix](k201-restored-sqlite-file-reuses-inode.md) changed the record's format.

@@ -1,6 +1,6 @@
 # K256: a column of decimal commas and words was drafted as a string without a note
 
-**Found by** an independent tester (a model) of the fixes to files and connectors. Half of its values were `inf` or `unknown`.
+**Found by** an independent test of the fixes to files and connectors. Half of its values were `inf` or `unknown`.
 
 **Cause.** Since [K206's fix](k206-draft-fails-on-text-column.md), such a column's `0,5` counted as text.
 

@@ -1,6 +1,6 @@
 # K26: Valkey writes were acknowledged before they were on disk
 
-**Found.** An independent tester (a model) of the connectors lost 9 of 10 writes with `appendfsync everysec` and an emulated power loss, and 5 of 5 by killing a
+**Found.** An independent test of the connectors lost 9 of 10 writes with `appendfsync everysec` and an emulated power loss, and 5 of 5 by killing a
 server during its first rewrite.
 
 **Cause.** `aof_enabled:1` was taken for durability. `INFO` does not show `appendfsync`, and reports the file as enabled before it is valid.

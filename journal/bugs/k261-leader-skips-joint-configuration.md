@@ -1,6 +1,6 @@
 # K261: an election during a voter's replacement gave two leaders
 
-**Found by** an independent tester (a model) of the store's fixes. With partitions alone, the leader and the new voter acknowledged writes
+**Found by** an independent test of the store's fixes. With partitions alone, the leader and the new voter acknowledged writes
 while the two other voters elected a leader of their own. One acknowledged write was lost.
 
 **Cause.** A new leader's first entry in Ratis 3.3.1 is the final configuration, even if the joint one was never committed. [K183's

@@ -1,6 +1,6 @@
 # K262: commands ignored the registry's record of Valkey's latest commit
 
-**Found** by an independent tester (a model) of the store. Valkey restarted from an old disk while no root ran. `admin store-status` said `proven`, and
+**Found** by an independent test of the store. Valkey restarted from an old disk while no root ran. `admin store-status` said `proven`, and
 `features backup` and `copy` said "verified". A root on the copy scored the old rows, and no alarm could follow, since the record belongs to the old address.
 
 **Cause.** The fix of [record 18](record-18-loss-without-a-running-root.md) compared the record only in roots and loads.

@@ -1,6 +1,6 @@
 # K263: an expiry sweep on an old disk made the intact disk look regressed
 
-**Found** by an independent tester (a model) of the store, in the fix of [record 18](record-18-loss-without-a-running-root.md). Valkey started from an old disk
+**Found** by an independent test of the store, in the fix of [record 18](record-18-loss-without-a-running-root.md). Valkey started from an old disk
 with a row past its TTL, and a root started before the registry. The root rightly refused that disk, but then also the intact one, even after a restart.
 
 **Cause.** Every open store swept after 500 ms, before any comparison with the registry. The sweep committed in a new epoch on the old disk. The root reported

@@ -1,6 +1,6 @@
 # K27: a changed category code was deployed
 
-Found by an independent tester (a model) of models and files. Two verified LightGBM versions gave code 0 of `media_type` different meanings. `model deploy`
+Found by an independent test of models and files. Two verified LightGBM versions gave code 0 of `media_type` different meanings. `model deploy`
 accepted the second, and 900 of 900 scores were wrong.
 
 ## Cause

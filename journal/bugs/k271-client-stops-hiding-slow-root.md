@@ -1,6 +1,6 @@
 # K271: a Java client with few calls no longer hid a slow root
 
-**Found by** an independent tester (a model) of the fixes to admission and the client. Clients with 2 calls per second lost 63 of 480 calls,
+**Found by** an independent test of the fixes to admission and the client. Clients with 2 calls per second lost 63 of 480 calls,
 and none before the fix of record 12.
 
 **Cause.** That fix made all savings decay, so at such a rate they never paid for one hedge.

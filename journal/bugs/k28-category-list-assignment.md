@@ -1,6 +1,6 @@
 # K28: a LightGBM category list went to the wrong column
 
-Found by an independent tester (a model) of models and files. With an ordered category and a rare column, 705 of 900 served scores were wrong. A category
+Found by an independent test of models and files. With an ordered category and a rare column, 705 of 900 served scores were wrong. A category
 column that `categorical_feature` omits did the same.
 
 ## Cause

@@ -1,6 +1,6 @@
 # K281: a restart of voters during a replacement stopped the shard
 
-**Found by** an independent tester (a model) of the store's fixes. All nodes were killed while the joint configuration was uncommitted. They
+**Found by** an independent test of the store's fixes. All nodes were killed while the joint configuration was uncommitted. They
 restarted with intact disks, and elected no leader.
 
 **Cause.** The old voter has the longest log, so the vote guard of each restarted voter requires that log of a candidate. Ratis does not let
@@ -19,7 +19,7 @@ Its log stays a prefix of a former leader's, which is all that Raft's election r
 - Relaying by a plain append. Ratis drops the configurations after an append's first index from memory, also if the log already has the entries.
 
 **Test.** `VoterReplacementTest.shardRestartsWhenOnlyTheOldVoterHasTheJointConfiguration`, in which a staying voter also returns with an old disk, so that
-only the relay saves an acknowledged write. The tester's script passes in its three modes.
+only the relay saves an acknowledged write. The reproduction script passes in its three modes.
 
 **Cost.** One more method on the peer port, which both nodes need. The relay sends no snapshot, so one staying voter's last entry must still be in the
 sender's log. With intact disks, one is.

@@ -1,6 +1,6 @@
 # K282: a command that could not write its note in Valkey ignored the loss
 
-**Found** by an independent tester (a model), in the fix of [K262](k262-commands-ignore-commit-record.md). Valkey ran on an old disk, and was at `maxmemory` or
+**Found** by an independent test, in the fix of [K262](k262-commands-ignore-commit-record.md). Valkey ran on an old disk, and was at `maxmemory` or
 the command's user could not write. `admin store-status` said `proven`, and `features backup` and `copy` said "verified".
 
 **Cause.** The comparison with the registry passes its result to the command's own connections only through the note in the server.

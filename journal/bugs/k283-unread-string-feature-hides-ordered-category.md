@@ -1,6 +1,6 @@
 # K283: an unread `string` feature hid a changed code of an ordered category
 
-**Found by** an independent tester (a model) of the later fixes. It was [K251](k251-unread-string-feature-hides-code-change.md) with an
+**Found by** an independent test of the later fixes. It was [K251](k251-unread-string-feature-hides-code-change.md) with an
 ordered category, which LightGBM treats as numeric.
 
 **Cause.** That fix spared only categorical columns.

@@ -1,6 +1,6 @@
 # K285: the Java client hedged most calls to a slower model
 
-**Found by** an independent tester (a model) of the fix of [K271](k271-client-stops-hiding-slow-root.md). A client made 100 calls per second
+**Found by** an independent test of the fix of [K271](k271-client-stops-hiding-slow-root.md). A client made 100 calls per second
 to a fast model, and 3 to one that always took 400 ms, all with a deadline of 1 s. Without a fault, the slower model's leaf got up to twice
 its bytes.
 

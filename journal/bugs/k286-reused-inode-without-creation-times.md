@@ -1,6 +1,6 @@
 # K286: without creation times, a reused inode number hid a restored SQLite file
 
-**Found by** an independent tester (a model) of the later fixes. It is [K201](k201-restored-sqlite-file-reuses-inode.md) on ext4 with
+**Found by** an independent test of the later fixes. It is [K201](k201-restored-sqlite-file-reuses-inode.md) on ext4 with
 128-byte inodes: after a killed root, `rm` and `cp` restored a file, and the old log undid the restore.
 
 **Cause.** The record has only inode numbers there ([K252](k252-sqlite-without-creation-times.md)), and the copy got the deleted file's

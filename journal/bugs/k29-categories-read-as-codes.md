@@ -1,6 +1,6 @@
 # K29: stored categories were read as codes
 
-Found by an independent tester (a model) of models and files. In each case 1,000 of 1,000 scores of `model score` were wrong.
+Found by an independent test of models and files. In each case 1,000 of 1,000 scores of `model score` were wrong.
 
 | Trigger | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # K30: XGBoost from a sparse matrix scored zeros wrongly
 
-The project had recorded it, and an independent tester (a model) of models and files confirmed it: 823 of 1,000 scores of `model
+The project had recorded it, and an independent test of models and files confirmed it: 823 of 1,000 scores of `model
 score` were wrong.
 
 ## The file cannot decide

@@ -1,6 +1,6 @@
 # K301: a voter that lacked a replacement never voted for the new voter
 
-**Found by** an independent tester (a model) of the operator's tools. Long after a replacement, the disks of the two other voters were lost. The
+**Found by** an independent test of the operator's tools. Long after a replacement, the disks of the two other voters were lost. The
 runbook for two failures left the shard without a leader, so the surviving rows could not be read. The same happened after one failure, to a voter that
 had been cut off during the replacement.
 
@@ -14,6 +14,6 @@ the vote guard ensures that.
 **Rejected.** Adding the candidate to the configuration in memory during the request. The node could start an election with that configuration, and
 holding Ratis's lock meanwhile can deadlock.
 
-**Tests.** `VoterReplacementTest.voterThatLacksTheReplacementVotesForTheNewVoter` and `CandidateAliasesTest`. The tester's script passes in its three modes.
+**Tests.** `VoterReplacementTest.voterThatLacksTheReplacementVotesForTheNewVoter` and `CandidateAliasesTest`. The reproduction script passes in its three modes.
 
 **Cost.** Ratis's stored vote names the alias.

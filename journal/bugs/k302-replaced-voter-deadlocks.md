@@ -1,6 +1,6 @@
 # K302: a replaced voter that was stopped at once never exited
 
-**Found by** an independent tester (a model) of the operator's tools, who sent SIGTERM as soon as `replace-store-voter` had returned.
+**Found by** an independent test of the operator's tools, who sent SIGTERM as soon as `replace-store-voter` had returned.
 
 **Cause.** Since [K183](k183-election-in-joint-configuration.md), the old voter leads its own removal. Ratis then closes it under the server's lock, and waits
 a day for its executors. Their tasks wait for that lock: writes, and the handover that SIGTERM starts. Without SIGTERM, the threads only leaked.
@@ -10,6 +10,6 @@ a day for its executors. Their tasks wait for that lock: writes, and the handove
 **Rejected.** Sending no requests once the node has left the voters, since one can pass that check just before. Closing the replica before Ratis does
 depends on timing too.
 
-**Test.** `VoterReplacementTest.oldVoterStopsRightAfterItsReplacement`. The tester's script passes.
+**Test.** `VoterReplacementTest.oldVoterStopsRightAfterItsReplacement`. The reproduction script passes.
 
 **Cost.** Two more private fields of Ratis.

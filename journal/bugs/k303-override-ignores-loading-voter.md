@@ -1,6 +1,6 @@
 # K303: the two-failure runbook emptied a shard whose survivor was still loading
 
-**Found by** an independent tester (a model) of the operator's tools. Two disks were lost, and the operator overrode the two empty voters
+**Found by** an independent test of the operator's tools. Two disks were lost, and the operator overrode the two empty voters
 while the third opened its replica. They elected each other, and a backup verified 0 of 1,000 rows.
 
 **Cause.** A loading node reports no log, so the override ignored it as missing. The new log started again at term 1, so its entries had the

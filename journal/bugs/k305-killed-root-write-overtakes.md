@@ -1,6 +1,6 @@
 # K305: a killed root's write overtook its client's later changes
 
-**Found by** an independent tester (a model) of the core. The link from a root to the store's leader dropped packets for under 1 s, and the
+**Found by** an independent test of the core. The link from a root to the store's leader dropped packets for under 1 s, and the
 root was killed with a write in transit. The client continued on another root with a newer value and a deletion. Both were acknowledged, and
 then undone.
 
@@ -16,7 +16,7 @@ A batch that waited in a paused follower had the same effect.
 - After each refusal, the root adds a growing allowance to the send time. Otherwise a slow root could never change an entity that others change often.
 - Store connections have `SO_LINGER` 0, so a killed process's kernel discards unsent data.
 
-The tester's script and the variant with a paused follower each went from 3 wrong trials of 3 to none.
+The reproduction script and the variant with a paused follower each went from 3 wrong trials of 3 to none.
 
 **What that left open.** A batch that had left the root's machine could overtake a change if it reached the log within 100 ms of being sent, or within
 its allowance after a refusal. Batches of release 0.2.0 have no deadline, and are not checked.

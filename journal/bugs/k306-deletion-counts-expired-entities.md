@@ -1,6 +1,6 @@
 # K306: a deletion without an event time counted expired entities
 
-**Found by** an independent tester (a model) of the core. After a mass expiry, `deleted_count` included up to 495 of 1,000 entities that had
+**Found by** an independent test of the core. After a mass expiry, `deleted_count` included up to 495 of 1,000 entities that had
 expired seconds before.
 
 **Cause.** The outcome came from the stored row, which stays until the sweep reaches it.

@@ -1,6 +1,6 @@
 # K31: pipes were read twice
 
-Found by an independent tester (a model) of models and files.
+Found by an independent test of models and files.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

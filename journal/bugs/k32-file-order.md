@@ -1,6 +1,6 @@
 # K32: a load stored the older row
 
-Found by two independent testers (models). A load exited with 0 and stored the older row for a wildcard under `en_US.UTF-8`, a
+Found by two independent tests. A load exited with 0 and stored the older row for a wildcard under `en_US.UTF-8`, a
 wildcard of month names, a post that moved from `visibility=1` to `visibility=0`, and dates that start with the day.
 
 ## Cause

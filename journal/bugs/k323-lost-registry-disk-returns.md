@@ -1,6 +1,6 @@
 # K323: a registry disk from before a restore replaced the restored registry
 
-**Found by** an independent tester (a model) of the operator's tools. After the loss of every disk and `admin restore`, one member started
+**Found by** an independent test of the operator's tools. After the loss of every disk and `admin restore`, one member started
 with its earlier disk. At the next election it led, an acknowledged rollback was gone from all three disks, and the leaf returned to the
 withdrawn version.
 

@@ -1,6 +1,6 @@
 # K325: a leaf without the registry scored its lost active version under the successor's name
 
-**Found by** an independent tester (a model) of the fixes. The registry lost the stable version 2, and another file was deployed as 2, which the runbook warns against. A leaf that reached only a root
+**Found by** an independent test of the fixes. The registry lost the stable version 2, and another file was deployed as 2, which the runbook warns against. A leaf that reached only a root
 kept scoring the old file as version 2. This is the part of [K242](k242-lost-version-under-reused-name.md) that its fix left.
 
 **Cause.** In a new epoch a leaf loaded its versions again, but served the active one until then. A deployment has only names, so a leaf without the registry could not tell whether the content differed.
@@ -8,7 +8,7 @@ kept scoring the old file as version 2. This is the part of [K242](k242-lost-ver
 **Fix.** A node that reads a deployment also reads the manifests of its versions, and relays their digests with it. No stored record changes. A leaf stops a version whose digest differs, without a
 drain period, and serves the stable version or a rollback target if it holds one. A version with an equal digest stays loaded, which fixes [K224](k224-epoch-drops-rollback-target.md).
 
-**What failed.** Stopping the active version at each new epoch was rejected, since it stops every leaf at once although names are almost never reused. The digests alone passed the tester's script, but
+**What failed.** Stopping the active version at each new epoch was rejected, since it stops every leaf at once although names are almost never reused. The digests alone passed the reproduction script, but
 not a copy that also restarts the root. Only the cut-off leaf then remembered the lost change, so no epoch began, and both files had the same revision. A root now checks its leaves'
 records against the registry, as a leaf checks a root's, and reports a lost one.
 

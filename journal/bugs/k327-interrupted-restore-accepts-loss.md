@@ -1,6 +1,6 @@
 # K327: an interrupted restore ended the detection of an emptied Valkey server
 
-**Found by** an independent tester (a model) of the operator's tools. `features restore` was stopped after 1% of the rows. A root that started then gave 98 of 100 acknowledged entities the cold-start row.
+**Found by** an independent test of the operator's tools. `features restore` was stopped after 1% of the rows. A root that started then gave 98 of 100 acknowledged entities the cold-start row.
 
 **Cause.** [Record 18's fix](record-18-loss-without-a-running-root.md) accepted the loss at the first imported batch, so that a restore is no false alarm.
 

@@ -1,6 +1,6 @@
 # K33: two stray quotes joined the rows between them
 
-Found by an independent tester (a model) of responses. In a TSV file without quoting, one caption started with a quote and a later one ended with one. The load
+Found by an independent test of responses. In a TSV file without quoting, one caption started with a quote and a later one ended with one. The load
 wrote 200 of 1,000 rows, one with another row's value, and exited with 0.
 
 The file is valid under both readings, and the reader always applied RFC 4180. Now a record stops the load if two of its lines would be

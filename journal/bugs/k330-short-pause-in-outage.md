@@ -1,6 +1,6 @@
 # K330: in a store outage, a short pause of a leaf fails rows that it holds (open)
 
-**Found by** an independent tester (a model) of K326's fix, whose price it is. The store was down, one replica was cold, and the warm one paused for 150 ms of a 600 ms deadline. 5 of 85 candidates were unscored in every partition, although the warm replica's reply won. No score was wrong.
+**Found by** an independent test of K326's fix, whose price it is. The store was down, one replica was cold, and the warm one paused for 150 ms of a 600 ms deadline. 5 of 85 candidates were unscored in every partition, although the warm replica's reply won. No score was wrong.
 
 **Cause.** A failover's `onValuesUnavailable` calls `FanOut.excludeCandidates` at once, while the first attempt is pending. As in [K172](k172-outage-fails-rows-that-leaves-hold.md), the exclusion applies to the whole response.
 

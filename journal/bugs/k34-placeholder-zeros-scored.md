@@ -1,6 +1,6 @@
 # K34: the placeholder zeros of a retired feature were scored
 
-**Found by** an independent tester (a model) of the operator's tools. A feature was retired after the last backup of the registry, and a
+**Found by** an independent test of the operator's tools. A feature was retired after the last backup of the registry, and a
 writer omitted it. After `admin restore`, the restored model scored 0 for it, as complete. [K104](k104-retired-while-served.md) and
 [K35](k35-write-with-outdated-catalog.md) reach the same zeros in other ways.
 

@@ -1,6 +1,6 @@
 # K341: one very large row got its connection's next requests refused
 
-**Found by** a developer (a model), from a lead. A client asked for one candidate with a row of 2 MiB, and then 20 times for 900 small rows. Beside 200 other
+**Found** from a suspicion. A client asked for one candidate with a row of 2 MiB, and then 20 times for 900 small rows. Beside 200 other
 requests per second, 33 of 210 such calls got 429 for the memory of their rows.
 
 **Cause.** The estimate was the connection's mean row size times the candidate count, here 1.8 GB. The request asked for the whole budget, so it was

@@ -1,6 +1,6 @@
 # K35: a root without the registry wrote by its old catalog
 
-**Found by** an independent tester (a model) of the connectors. 35 s after a default TTL was removed, a cut-off root still applied it, and
+**Found by** an independent test of the connectors. 35 s after a default TTL was removed, a cut-off root still applied it, and
 the acknowledged row expired. It also accepted a write without a feature whose retirement had been undone, and another root scored 0 for it.
 
 **Cause.** A write used the catalog whatever its age. Default TTLs and retirements are the parts of a catalog that change.

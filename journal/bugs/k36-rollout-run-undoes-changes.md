@@ -1,6 +1,6 @@
 # K36: `rollout run` undid another person's rollback or lowered share
 
-**Found by** independent testers (models) of the operator's tools and of recovery. A rollback during the checks of a resuming run was followed by a
+**Found by** independent tests of the operator's tools and of recovery. A rollback during the checks of a resuming run was followed by a
 new canary and its promotion. A share lowered from 50% to 1% was raised to 80% and promoted.
 
 **Cause.** The run read the canary before its checks, and wrote that share afterwards without a condition. Its later changes required only the same

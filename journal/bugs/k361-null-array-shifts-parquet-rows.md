@@ -1,6 +1,6 @@
 # K361: a null array in a Parquet file gave later entities the wrong vectors
 
-**Found by** an independent tester (a model) of the clients and connectors. DuckDB wrote a `FLOAT[4]` column with one null. The load
+**Found by** an independent test of the clients and connectors. DuckDB wrote a `FLOAT[4]` column with one null. The load
 succeeded, and 997 of 1,000 scores were wrong.
 
 **Cause.** DuckDB writes one entry per element for a null array of fixed size. The reader took each for a row of its own, without looking at

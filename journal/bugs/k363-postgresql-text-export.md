@@ -1,6 +1,6 @@
 # K363: PostgreSQL's text export stored escaped strings, and its booleans were refused
 
-**Found by** an independent tester (a model) of the clients and connectors. A tab-separated export with `AC\\DC` for `AC\DC` was stored with
+**Found by** an independent test of the clients and connectors. A tab-separated export with `AC\\DC` for `AC\DC` was stored with
 both backslashes, so a model took the category for an unknown one. A `boolean` column, written as `t` and `f`, could not be loaded.
 
 **Cause.** The reader knew `\N` but no other escape, and only `true` and `false`.

@@ -1,6 +1,6 @@
 # K364: Parquet files from R's nanoparquet were refused as corrupt
 
-**Found by** an independent tester (a model) of the clients and connectors. 15 of 15 files failed with "its content is incomplete".
+**Found by** an independent test of the clients and connectors. 15 of 15 files failed with "its content is incomplete".
 
 **Cause.** Their page headers name the encoding `PLAIN` for levels that the column does not have. The library's level reader then consumed
 the page's values.

@@ -1,6 +1,6 @@
 # K366: a Valkey replica that is promoted by a restart waits for itself (open)
 
-**Found by** an independent tester (a model) of the clients and connectors. After a restart without `replicaof`, every write failed after 30
+**Found by** an independent test of the clients and connectors. After a restart without `replicaof`, every write failed after 30
 s, until `admin forget-store-replicas`, which the error names. No write was lost.
 
 **Cause.** The list of replicas is among the rows, so the replica inherits it. `REPLICAOF NO ONE` leaves a second replication ID, on which

@@ -1,6 +1,6 @@
 # K368: three more kinds of file name selected the older row
 
-**Found by** an independent tester (a model) of the fix of [K254](k254-further-names-select-older-row.md). They were negative UTC offsets
+**Found by** an independent test of the fix of [K254](k254-further-names-select-older-row.md). They were negative UTC offsets
 after a time with other separators (`20261101_013000-0400`), an hour in a directory above `30PM`, and `year=2027/day=31` before the next
 month's `day=1`.
 
@@ -11,7 +11,7 @@ differs, and a year counted as the month above a day.
 distant days directly below a year.
 
 **What failed.** The first fix took the sequence number in `20270109_113000-0030` for an offset, and `day=020` for a day of the month, so an
-independent tester (a model) got ordered files refused. An offset now has an hour from 1 to 12, and three digits are a day of the year.
+independent test got ordered files refused. An offset now has an hour from 1 to 12, and three digits are a day of the year.
 
 **Test.** `DirectoryLoadTest.numbersThatShowNoAgeOrderNoFiles`.
 

@@ -1,6 +1,6 @@
 # K37: the migration copied a primary with an old disk
 
-**Found.** An independent tester (a model) of the operator's tools gave one primary of a 0.1 cluster an old disk. The migration exited with 0, and 283 of 870
+**Found.** An independent test of the operator's tools gave one primary of a 0.1 cluster an old disk. The migration exited with 0, and 283 of 870
 rows had superseded values.
 
 **Cause.** It chose servers by `nodes.conf` alone.

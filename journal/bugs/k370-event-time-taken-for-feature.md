@@ -1,6 +1,6 @@
 # K370: a new feature named `event_time_ms` took over a writer's event times (partly open)
 
-**Found by** an independent tester (a model) of the core. A stream sent JSON updates with an event time per row and without `groups`. After
+**Found by** an independent test of the core. A stream sent JSON updates with an event time per row and without `groups`. After
 someone added a group with a feature of that name, its updates were skipped or applied out of order, all with status 200.
 
 **Cause.** An update without `groups` has every group of its scope, so the key became the feature.

@@ -1,6 +1,6 @@
 # K372: a rare last category got an ordinary retrained model refused
 
-**Found by** an independent tester (a model) of the first fix of [K367](k367-unused-category-hides-code-change.md). Two verified LightGBM versions had an unread
+**Found by** an independent test of the first fix of [K367](k367-unused-category-hides-code-change.md). Two verified LightGBM versions had an unread
 pandas category, a `string` in the catalog, whose last category had 1 row in 3,000. The second version added a category. `model deploy` refused it, and
 blamed changed category codes on a plain 0/1 column. No score was wrong.
 

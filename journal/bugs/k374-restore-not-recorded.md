@@ -1,6 +1,6 @@
 # K374: the loss of a restore or copy into Valkey went unnoticed without a root
 
-**Found by** an independent tester (a model) of [record 18's fix](record-18-loss-without-a-running-root.md). A restore filled and verified
+**Found by** an independent test of [record 18's fix](record-18-loss-without-a-running-root.md). A restore filled and verified
 the cluster's server while no root ran. The server then returned with its previous disk, and a root scored the replaced rows.
 
 **Cause.** Only roots, loads and deletions recorded their commits in the registry.

@@ -1,6 +1,6 @@
 # K38: a write after a copy stayed in the old store
 
-**Found.** The documents recorded it, and an independent tester (a model) of the operator's tools confirmed it: a write between `features copy` and the root's
+**Found.** The documents recorded it, and an independent test of the operator's tools confirmed it: a write between `features copy` and the root's
 restart got 200, and the new store lacked it.
 
 **Cause.** Only the runbook stopped the writers.

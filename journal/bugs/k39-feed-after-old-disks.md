@@ -1,6 +1,6 @@
 # K39: a root missed new writes after the store returned with old disks
 
-**Found.** An independent tester (a model) of scoring restored a shard's disks under a running root. It scored an old value 50 s after a new write, and reported
+**Found.** An independent test of scoring restored a shard's disks under a running root. It scored an old value 50 s after a new write, and reported
 no gap.
 
 **Cause.** The feed named its position by a log index alone, and the new log used the same indexes again.

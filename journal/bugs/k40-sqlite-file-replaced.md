@@ -1,6 +1,6 @@
 # K40: a root kept using a replaced SQLite file
 
-**Found.** An independent tester (a model) of the connectors removed the store's files and restored a backup under a running root. It scored a superseded row for
+**Found.** An independent test of the connectors removed the store's files and restored a backup under a running root. It scored a superseded row for
 45 s, and acknowledged a write into the unlinked file.
 
 **Cause.** Connections keep their files, and nothing compared those with the path.

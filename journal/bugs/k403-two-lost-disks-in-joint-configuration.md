@@ -1,6 +1,6 @@
 # K403: two lost disks during a replacement stop the shard (open)
 
-**Found by** an independent tester (a model) of the store's fixes. A power loss destroyed the disks of both staying voters while the logs ended in the joint configuration.
+**Found by** an independent test of the store's fixes. A power loss destroyed the disks of both staying voters while the logs ended in the joint configuration.
 After overrides on all four nodes there was no leader, although the old and the new voter had every row.
 
 **Cause.** Ratis elects neither the old nor the new voter in a joint configuration, and the guards rightly reject the empty ones. The relay of [K281](k281-restart-during-voter-replacement.md)

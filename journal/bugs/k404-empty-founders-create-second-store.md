@@ -1,6 +1,6 @@
 # K404: empty initial voters created a second store beside their successors
 
-**Found by** an independent tester (a model) of the store's fixes. After a replacement, all three initial voters started with empty directories. They created a new store at the same URI,
+**Found by** an independent test of the store's fixes. After a replacement, all three initial voters started with empty directories. They created a new store at the same URI,
 whose backup had 0 of 1,000 rows, while the new voter kept running with the rows.
 
 **Cause.** A store was created once every initial voter was empty.

@@ -1,6 +1,6 @@
 # K405: an interruption during a replacement stops a shard that has a voter down (open)
 
-**Found by** an independent tester (a model) of the store's fixes. One staying voter was down, and the other missed 3 s of messages while the old voter appended the joint entry.
+**Found by** an independent test of the store's fixes. One staying voter was down, and the other missed 3 s of messages while the old voter appended the joint entry.
 The shard had no leader, also after overrides, until the first voter ran again. No write was lost.
 
 **Causes.**

@@ -1,6 +1,6 @@
 # K407: three stalled shards cause 429 for a healthy shard's large writes (open)
 
-**Found by** an independent tester (a model) of the store's fixes. With three of four shards paused, a root refused 12 MB calls to the fourth. With four of five, it refused 1 MB calls.
+**Found by** an independent test of the store's fixes. With three of four shards paused, a root refused 12 MB calls to the fourth. With four of five, it refused 1 MB calls.
 
 **Cause.** Each shard may use half of the body memory that the others leave, so each stalled shard halves the remainder. That follows `docs/limits.md`, but `docs/store.md` made the earlier and stronger promise that
 a stalled shard delays only its own calls.

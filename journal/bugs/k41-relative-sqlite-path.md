@@ -1,6 +1,6 @@
 # K41: a relative SQLite path sent commands to a stray store
 
-**Found.** An independent tester (a model) of the connectors wrote `sqlite:features.db` in `cluster.yaml`. In another directory, `features load` and `delete`
+**Found.** An independent test of the connectors wrote `sqlite:features.db` in `cluster.yaml`. In another directory, `features load` and `delete`
 succeeded on a new file.
 
 **Cause.** The path started at the working directory, and opening created the file.

@@ -1,6 +1,6 @@
 # K411: without a UTF-8 locale, the CLI corrupted its arguments
 
-**Found by** an independent tester (a model) of the clients and connectors. With no `LANG`, as under cron, `trimfan score` took `München`
+**Found by** an independent test of the clients and connectors. With no `LANG`, as under cron, `trimfan score` took `München`
 for an unseen category, and `features load` refused a partition of that name.
 
 **Cause.** The JVM decodes arguments and file names by the locale, which was ASCII.

@@ -1,6 +1,6 @@
 # K412: event times under a millisecond apart stored the older row
 
-**Found by** an independent tester (a model) of the clients and connectors. One file had two rows of an ID, at .000900 s and then .000100 s.
+**Found by** an independent test of the clients and connectors. One file had two rows of an ID, at .000900 s and then .000100 s.
 `features load --event-time-column` stored the second, and reported success.
 
 **Cause.** The readers truncated Parquet timestamps and ISO 8601 text to milliseconds, which is all that the store keeps. The later row won the tie.

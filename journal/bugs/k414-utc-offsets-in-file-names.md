@@ -1,6 +1,6 @@
 # K414: three forms of UTC offset in file names stored the older row
 
-**Found by** an independent tester (a model) of the clients and connectors. In the hour that repeats when daylight saving time ends,
+**Found by** an independent test of the clients and connectors. In the hour that repeats when daylight saving time ends,
 `20261101_013000.123456-0400` won over the later `20261101_011500.654321-0500`. So did names with `_GMT-0400` and `-04`.
 
 **Cause.** A negative offset was recognized only with minutes, and directly after the seconds.

@@ -1,6 +1,6 @@
 # K42: pipelined changes applied in reverse order
 
-**Found by** an independent tester (a model) of the client API. Of two changes pipelined on one HTTP/1.1 connection, the second applied
+**Found by** an independent test of the client API. Of two changes pipelined on one HTTP/1.1 connection, the second applied
 first if the first was compressed or over 256 KiB.
 
 **Cause.** Such bodies are decoded on a pool, and the others on the event loop. Each call reached the store's queue when its decoding ended.

@@ -1,6 +1,6 @@
 # K421: an empty registry overwrote intact disks that had had few elections
 
-**Found by** two independent testers (models), of the operator's tools and of the registry. All members started once without their volumes,
+**Found by** two independent tests, of the operator's tools and of the registry. All members started once without their volumes,
 and got them back one at a time. Every model was gone. In another run, one member kept a mix of both registries. Release 0.2.0 has this bug.
 
 **Cause.** Only a higher ZooKeeper epoch kept an intact member from following the empty leader. The test of

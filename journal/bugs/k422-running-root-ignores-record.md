@@ -1,6 +1,6 @@
 # K422: a running root never compared the registry's commit record again
 
-**Found by** an independent tester (a model) of the operator's tools. A root was paused during a load, and Valkey returned with the disk
+**Found by** an independent test of the operator's tools. A root was paused during a load, and Valkey returned with the disk
 from before it. The root scored the old rows, and its next write replaced the record of the loss.
 
 **Cause.** `CommitWitness` read the record only at its start, and took the root's own polls for complete after that.

@@ -1,6 +1,6 @@
 # K423: a server that a copy had filled hid the loss of later writes
 
-**Found by** an independent tester (a model) of the operator's tools. The disk of a spare server started at the primary's address. The root
+**Found by** an independent test of the operator's tools. The disk of a spare server started at the primary's address. The root
 that had acknowledged later writes scored the old rows. Release 0.2.0 noticed this loss.
 
 **Cause.** A verified import gave up every epoch that had begun before it, at any address. The primary's epoch began at its last restart.

@@ -1,6 +1,6 @@
 # K424: a move to another store recorded no commit for its target
 
-**Found by** an independent tester (a model) of the operator's tools. The new Valkey server came back empty before the roots had moved to
+**Found by** an independent test of the operator's tools. The new Valkey server came back empty before the roots had moved to
 it. They scored every entity with the cold-start row.
 
 **Cause.** `copy` and `restore` recorded only the store in `cluster.yaml`, which the runbook changes afterwards.

@@ -1,6 +1,6 @@
 # K426: a root scored what a killed restore had left
 
-**Found by** an independent tester (a model) of the operator's tools. `features restore` into a SQLite file got SIGKILL. A root then gave 75 of 100
+**Found by** an independent test of the operator's tools. `features restore` into a SQLite file got SIGKILL. A root then gave 75 of 100
 entities the cold-start row, with `complete: true`.
 
 **Cause.** Nothing marked a target whose import had not finished.

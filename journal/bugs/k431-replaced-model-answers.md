@@ -1,6 +1,6 @@
 # K431: a leaf that still served a replaced model answered beside a healthy replica
 
-**Found by** an independent tester (a model) of the core. A partition got another model, and one of its two leaves could not load it. Half
+**Found by** an independent test of the core. A partition got another model, and one of its two leaves could not load it. Half
 of the responses were complete with an empty ranking, or blended a version of the old model that had been rolled back.
 
 **Cause.** Only a request by `models` compared a leaf's model with the topology.

@@ -1,6 +1,6 @@
 # K432: a leaf that could not load its partition's new model kept a rolled-back version of the old one
 
-**Found by** an independent tester (a model) of the core. The rollback reported that all leaves had converged, and rankings still blended
+**Found by** an independent test of the core. The rollback reported that all leaves had converged, and rankings still blended
 the withdrawn version.
 
 **Cause.** A leaf follows only the deployment of its assigned model, and roots accepted any model from it.

@@ -1,6 +1,6 @@
 # K433: roots kept using a leaf that could not follow a rollback
 
-**Found by** an independent tester (a model) of the core. A leaf without the registry had released its rollback target for a canary. After
+**Found by** an independent test of the core. A leaf without the registry had released its rollback target for a canary. After
 the rollback, it gave half of the responses, although the other replica served the right version.
 
 **Cause.** Roots did not compare a leaf's version with the deployment.
@@ -12,4 +12,4 @@ Keeping the target until the canary has loaded was rejected: a leaf would need t
 
 **Test.** `FaultScenarioTest.replicaThatFollowedARollbackAnswersInsteadOfOneThatCannot`.
 
-**Cost.** During a rollback, the replicas that have switched take all calls for which they have capacity. With two of three replicas stale, a tester saw 7% and 18% of requests refused on shared cores, without a control run.
+**Cost.** During a rollback, the replicas that have switched take all calls for which they have capacity. With two of three replicas stale, a test saw 7% and 18% of requests refused on shared cores, without a control run.

@@ -1,6 +1,6 @@
 # K441: the first fix of K323 archived intact registry logs
 
-**Found by** an independent tester (a model) of that fix. It showed four cases. A lagging member, or a disk from an abandoned restore, made
+**Found by** an independent test of that fix. It showed four cases. A lagging member, or a disk from an abandoned restore, made
 two current disks archive their logs. A survivor archived its log without a quorum to copy from. One `partition add` on unmounted volumes
 superseded all three real disks. No release had this bug.
 

@@ -1,6 +1,6 @@
 # K45: a quick restart deleted the predecessor's feature log
 
-**Found by** an independent tester (a model) of the client API. A root that was started while its predecessor was still draining deleted
+**Found by** an independent test of the client API. A root that was started while its predecessor was still draining deleted
 that root's open file.
 
 **Cause.** Both used the path `.served-ID.tmp`, and a new root took any file there for the remains of a crash.

@@ -1,6 +1,6 @@
 # K451: the first writes after a Valkey restart could go unrecorded
 
-**Found by** an independent tester (a model) of the Valkey store's fixes. The server died just after a root's first write, and a later root
+**Found by** an independent test of the Valkey store's fixes. The server died just after a root's first write, and a later root
 missed the loss. No release had this bug.
 
 **Cause.** [K422](k422-running-root-ignores-record.md)'s fix required the old record again, and reported nothing newer until a poll had

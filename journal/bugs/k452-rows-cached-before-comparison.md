@@ -1,6 +1,6 @@
 # K452: a root cached a regressed server's rows before it had read the record again
 
-**Found by** an independent tester (a model) of the Valkey store's fixes. It scored them for 29 s while it reported `regressed`. A root that
+**Found by** an independent test of the Valkey store's fixes. It scored them for 29 s while it reported `regressed`. A root that
 was paused during the first load and a `FLUSHALL` never read the record at all.
 
 **Cause.** [K422](k422-running-root-ignores-record.md)'s comparison followed the first proof, and only a new generation or epoch caused it.

@@ -1,6 +1,6 @@
 # K454: a spare that was restored elsewhere under the same URI hid later writes
 
-**Found by** an independent tester (a model) of the Valkey store's fixes. The root that had acknowledged them scored the old rows. Release
+**Found by** an independent test of the Valkey store's fixes. The root that had acknowledged them scored the old rows. Release
 0.2.0 noticed this loss.
 
 **Cause.** [K423](k423-spare-server-hides-later-writes.md)'s fix tells servers apart by their name alone.

@@ -1,6 +1,6 @@
 # K46: a committed promotion was reported as someone else's change
 
-**Found by** an independent tester (a model) of start-up and the registry. The command's member crashed between the commit and its response. The
+**Found by** an independent test of start-up and the registry. The command's member crashed between the commit and its response. The
 history had the promotion, and the command exited with 1.
 
 **Cause.** A transaction ran again after a lost connection, on the assumption that it is idempotent. A conditional promotion is not. Neither is any

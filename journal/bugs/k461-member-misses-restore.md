@@ -1,6 +1,6 @@
 # K461: a registry member that was killed during a restore never rejoined
 
-**Found by** an independent tester (a model) of the registry's fixes. The next restart of another member then ended the quorum. No release
+**Found by** an independent test of the registry's fixes. The next restart of another member then ended the quorum. No release
 had this bug.
 
 **Cause.** [K421](k421-empty-registry-overwrites-young-disks.md)'s fix made it wait: its log had the first restored models under the

@@ -1,6 +1,6 @@
 # K463: two registry disks that return lost to a lagging member
 
-**Found by** an independent tester (a model) of the registry's fixes. Two members started once without their volumes while the third lagged.
+**Found by** an independent test of the registry's fixes. Two members started once without their volumes while the third lagged.
 When both volumes returned, the third's log overwrote them. Release 0.2.0 does the same.
 
 **Cause.** That start was the runbook's loss of two disks: it began an epoch from the survivor's log. A disk from an abandoned restore could win an

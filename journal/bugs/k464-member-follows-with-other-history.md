@@ -1,6 +1,6 @@
 # K464: a registry member followed a leader with the log of another history
 
-**Found by** an independent tester (a model) of the registry's fixes. Ready members listed different versions. The disk was from an
+**Found by** an independent test of the registry's fixes. Ready members listed different versions. The disk was from an
 abandoned restore, or returned while another member was paused. Release 0.2.0 has this bug.
 
 **Cause.** Only a quorum's later epoch made a member archive its log. Otherwise the leader applied its changes on top of equal zxids.

@@ -1,6 +1,6 @@
 # K47: scores that did not overlap had a distance of 0
 
-**Found by** an independent tester (a model) of the operator's tools. Scores of 0.500 to 0.505 against 0.510 to 0.515 got `pass`.
+**Found by** an independent test of the operator's tools. Scores of 0.500 to 0.505 against 0.510 to 0.515 got `pass`.
 
 **Cause.** The distance was measured only at the edges of bins that are up to 3% wide.
 
@@ -14,7 +14,7 @@
 **Fix.** Each bucket keeps a reservoir of 64 scores per version (`ExactScores`), and `ScoreDistribution` combines it with the histogram. Roots
 send it only on request, because the previous release's commands refuse unknown keys. If no root has sent one, the second option applies.
 
-The first version compared exact scores exactly. Another tester's script then had its canary rolled back: two constant scores that differed by one
+The first version compared exact scores exactly. Another reproduction script then had its canary rolled back: two constant scores that differed by one
 part in a million had a distance of 1. A model that is exported again can differ that much by rounding, so such scores now count as equal.
 
 **Tests.** `AnalysisTest.scoreDistanceIsMeasuredWithinOneBin`, `shiftWithinOneBinIsFoundAmongWidelySpreadScores` and

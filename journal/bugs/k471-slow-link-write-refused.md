@@ -1,6 +1,6 @@
 # K471: on a slow link, a write fails while another root keeps changing its entity (open)
 
-**Found by** an independent tester (a model) of the fix of [K305](k305-killed-root-write-overtakes.md), whose price it is. At 4 Mbit/s, 5 of
+**Found by** an independent test of the fix of [K305](k305-killed-root-write-overtakes.md), whose price it is. At 4 Mbit/s, 5 of
 6 calls of 900 kB got 503, and at 32 Mbit/s all 6 of 8 MB. None did before that fix. At 100 Mbit/s, a conflicting call of 12 MB took 3.3 to
 4.0 s instead of 1.5 s. No write was lost or applied after its 503.
 

@@ -1,6 +1,6 @@
 # K48: DuckDB's null partition was stored as a string
 
-Found by an independent tester (a model) of models and files. DuckDB up to 1.4 writes `country=NULL`, and the load stored the string `NULL`, because only Hive's
+Found by an independent test of models and files. DuckDB up to 1.4 writes `country=NULL`, and the load stored the string `NULL`, because only Hive's
 spelling counted as null.
 
 `PartitionValue.decodeValue` now reads `NULL` as null in a numeric feature, and refuses it in a string feature unless `--csv-strings`

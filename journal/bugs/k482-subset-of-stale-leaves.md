@@ -1,6 +1,6 @@
 # K482: a root never left a subset of stale leaves
 
-**Found by** an independent tester (a model) of the fixes to versions and replicas. All three leaves of its subset had a rolled-back
+**Found by** an independent test of the fixes to versions and replicas. All three leaves of its subset had a rolled-back
 version, and the fourth replica was never used.
 
 **Cause.** Every serving leaf counted towards the subset.

@@ -1,6 +1,6 @@
 # K483: two paused replicas blocked the failover to a stale one
 
-**Found by** an independent tester (a model) of the fixes to versions and replicas. Every response missed its partition during the pause. No
+**Found by** an independent test of the fixes to versions and replicas. Every response missed its partition during the pause. No
 release had this bug.
 
 **Cause.** [K433](k433-cut-off-leaf-keeps-rolled-back-version.md)'s preference selected the second paused replica, and the call gave up

@@ -1,6 +1,6 @@
 # K491: two lost disks before a shard's first entry stopped it for good
 
-**Found by** an independent tester (a model) of the fixes to voters. Overrides did not help. No write was lost, and no release had this bug.
+**Found by** an independent test of the fixes to voters. Overrides did not help. No write was lost, and no release had this bug.
 
 **Cause.** K402's fix lets only an original disk start a log, and one is no majority.
 

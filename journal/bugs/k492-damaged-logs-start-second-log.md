@@ -1,6 +1,6 @@
 # K492: a shard whose three logs are gone started an empty one
 
-**Found by** an independent tester (a model) of the fixes to voters. One voter lost its disk, and the first entry of both others was damaged
+**Found by** an independent test of the fixes to voters. One voter lost its disk, and the first entry of both others was damaged
 before any snapshot. The shard was healthy and empty, and a listener deleted the last copy.
 
 **Cause.** Ratis truncates a damaged log, and an original disk could start one.

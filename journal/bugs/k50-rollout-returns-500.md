@@ -1,6 +1,6 @@
 # K50: a rollout failed requests with HTTP 500
 
-**Found by** an independent tester (a model) of the scoring path. While a pipeline rewrote a group that no model read, a version that read
+**Found by** an independent test of the scoring path. While a pipeline rewrote a group that no model read, a version that read
 it started, and 18 of 253,000 requests ended in a `NullPointerException`.
 
 **Cause.** `PartitionCall` selected a transfer, which trims sample rows, before it checked that the snapshot covers the signature.

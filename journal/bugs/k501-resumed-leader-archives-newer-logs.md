@@ -1,6 +1,6 @@
 # K501: a resumed registry leader made two newer disks archive their logs
 
-**Found by** an independent tester (a model) of the last fixes. The changes since a forced quorum survived only in the archives. No release
+**Found by** an independent test of the last fixes. The changes since a forced quorum survived only in the archives. No release
 had this bug.
 
 **Cause.** [K464](k464-member-follows-with-other-history.md)'s fix believed one serving member in any other epoch, and a paused leader

@@ -1,6 +1,6 @@
 # K502: a skipped update hides an older one of the same millisecond
 
-**Found by** an independent tester (a model) of the last fixes. In one `load --update`, the newer row came first, and named a group that its
+**Found by** an independent test of the last fixes. In one `load --update`, the newer row came first, and named a group that its
 entity lacked. Neither row applied. Both were counted as skipped.
 
 **Cause.** K412's filter drops the older value before the store has judged the newer row.

@@ -1,6 +1,6 @@
 # K51: long JSON keys exhausted the heap
 
-**Found by** an independent tester (a model) of the client API. 75 compressed requests with distinct keys of 48,000 characters ended a root.
+**Found by** an independent test of the client API. 75 compressed requests with distinct keys of 48,000 characters ended a root.
 
 **Cause.** Jackson keeps thousands of keys of up to 50,000 characters between parsers, and copies that table when it meets a new one.
 

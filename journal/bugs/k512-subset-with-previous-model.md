@@ -1,6 +1,6 @@
 # K512: a root never left a subset of leaves with the partition's previous model
 
-**Found by** an independent tester (a model) of the last fixes to replicas. Every response had the old model, although a fourth replica had
+**Found by** an independent test of the last fixes to replicas. Every response had the old model, although a fourth replica had
 the new one.
 
 **Cause.** [K482](k482-subset-of-stale-leaves.md)'s fix checked only the version.

@@ -1,6 +1,6 @@
 # K52: one small write exhausted the heap
 
-**Found by** an independent tester (a model) of the client API. A write of 529 kB that omitted a retired vector of 16,384 elements in 20,000
+**Found by** an independent test of the client API. A write of 529 kB that omitted a retired vector of 16,384 elements in 20,000
 rows ended a root.
 
 **Cause.** Each row got the vector as zeros, and only the body's bytes were counted.

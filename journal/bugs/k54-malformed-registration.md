@@ -1,6 +1,6 @@
 # K54: one malformed registration blocked new roots and rollout commands
 
-**Found by** an independent tester (a model) of responses, who created `/trimfan/endpoints/test` with the node token.
+**Found by** an independent test of responses, who created `/trimfan/endpoints/test` with the node token.
 
 **Cause.** Readers parsed every child of the directories that nodes write, and one failure failed the read. So did two endpoints with one ID, a record
 under another node's name, an ACL that denies reading, and two records so large that the response exceeded the client's 1 MiB.

@@ -1,6 +1,6 @@
 # K59: a slow warm-up ended a root
 
-**Found by** an independent tester (a model) of the operator's tools. A root exited with `EOFException` if the warm-up of its API took over
+**Found by** an independent test of the operator's tools. A root exited with `EOFException` if the warm-up of its API took over
 25 s.
 
 **Cause.** The warm-up's private port closed connections at their maximum age, its client does not reconnect, and any failure ended the

@@ -1,6 +1,6 @@
 # K60: a blocked standard error stopped scoring
 
-**Found by** a reviewer (a model) of the records, and shown by an independent tester (a model) of the cluster under faults. With a full pipe
+**Found by** a review of the records, and shown by an independent test of the cluster under faults. With a full pipe
 and one paused leaf, a root stopped answering after about 11 s.
 
 **Cause.** Every thread wrote its own log lines.

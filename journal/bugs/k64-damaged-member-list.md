@@ -1,6 +1,6 @@
 # K64: a damaged list of members went unnoticed
 
-**Found.** An independent tester (a model) of the store. With one flipped bit in `raft-meta.conf`, the shard was "redundant", but elected nobody after
+**Found.** An independent test of the store. With one flipped bit in `raft-meta.conf`, the shard was "redundant", but elected nobody after
 its leader died.
 
 **Cause.** Ratis stores that file without a checksum, and it is the only copy once the log is purged.
@@ -9,7 +9,7 @@ its leader died.
 behind by a kill during a snapshot's installation, `VoterListCheck` fails a replica whose voters differ from the leader's although its log has caught
 up. It is then copied.
 
-**Test.** `DamagedFileTest.aDamagedListOfMembersIsRepaired`, with and without the copy. The tester's script passes.
+**Test.** `DamagedFileTest.aDamagedListOfMembersIsRepaired`, with and without the copy. The reproduction script passes.
 
 **Rejected.** A checksum alone. A crash of all voters between the two writes would look like damage on each.
 

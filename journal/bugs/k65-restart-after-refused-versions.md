@@ -1,6 +1,6 @@
 # K65: a restarted leaf served no version
 
-Found by an independent tester (a model) of models and files. After two versions that were too large for its heap, or one and a canary by user, a leaf served
+Found by an independent test of models and files. After two versions that were too large for its heap, or one and a canary by user, a leaf served
 version 1 until its restart and nothing afterwards. `ModelManager` fell back only to its standby version, and only without such a canary.
 
 A leaf without an active version now tries the rollback targets, latest first, until one fits. It releases a canary meanwhile, since the

@@ -1,6 +1,6 @@
 # K68: a killed first `cluster start` could not be finished
 
-**Found.** An independent tester (a model) of the operator's tools killed the command in its first seconds. Later starts hung, with leaves whose partition did
+**Found.** An independent test of the operator's tools killed the command in its first seconds. Later starts hung, with leaves whose partition did
 not exist.
 
 **Cause.** Only the memory of the first command knew that the partitions had to be created.

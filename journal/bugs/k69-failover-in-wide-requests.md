@@ -1,6 +1,6 @@
 # A request to 8 or more partitions did not fail over
 
-**Found by** an independent tester (a model) of the scoring path. With one machine paused, 6 and 8 of 12 requests lacked all 8 partitions, each of which had an idle replica.
+**Found by** an independent test of the scoring path. With one machine paused, 6 and 8 of 12 requests lacked all 8 partitions, each of which had an idle replica.
 
 **Cause.** While under a quarter of a request's partitions have answered, `FanOut` takes the delay for the root's own and sends no hedges. The same early return
 skipped failovers. One seed selects the replicas of all partitions, so all calls can go to one machine.
@@ -16,6 +16,6 @@ the age of its oldest frame is over half of the silence. A congested link delays
 | ... or the other replica's latency estimate is high | 402, 354 |
 | **... or its oldest frame is old** | **472, 417** |
 
-**Test.** `WideFanOutTest.requestWhoseCallsAllWentToOneFailedMachineFailsOver`, which fails without the fix. The tester's script lost 0 of 12.
+**Test.** `WideFanOutTest.requestWhoseCallsAllWentToOneFailedMachineFailsOver`, which fails without the fix. The reproduction script lost 0 of 12.
 
 **Cost.** None measured. An overloaded root still does not fail over a request whose calls nearly all went to the failed machine.

@@ -1,6 +1,6 @@
 # Large requests failed over from healthy leaves
 
-**Found by** two independent testers (models). With one request in 20 taking a leaf 60 ms, leaves received up to 1.96 times their required bytes, without a fault.
+**Found by** two independent tests. With one request in 20 taking a leaf 60 ms, leaves received up to 1.96 times their required bytes, without a fault.
 
 **Cause.** A leaf that scores is silent on all connections of that thread. After 40 ms the root took it for failed, and a failover is exempt from the byte budget.
 
@@ -14,7 +14,7 @@ The scoring thread sends it itself, between tiles and between groups of trees, s
 The root counts the 40 ms from the latest report. Its latency estimate keeps growing, so new calls avoid the busy leaf, and budgeted hedges still apply.
 
 **Tests.** `ReuseByteBoundTest.boundHoldsWhenFewRequestsAreLarge` (60 failovers without the fix, and none with it), two in `LeafSessionTest`, and one in `FailureDetectorTest`.
-The simulated clock stands still during scoring, so `SimulatedLink` stands in for the reports. The tester's script gave 1.02 for both leaves, with no failover.
+The simulated clock stands still during scoring, so `SimulatedLink` stands in for the reports. The reproduction script gave 1.02 for both leaves, with no failover.
 
 **Cost.** Protocol version 6: both nodes must be upgraded for the fix to apply. A scorer reads the clock once per tile and group of trees, which was not measured.
 A leaf that is slow but progressing now loses its pending calls only to hedges. A queue of 40 ms of short frames from other connections is still silence.

@@ -1,6 +1,6 @@
 # K73: a root's own write blocked its reads until the election
 
-**Found.** An independent tester (a model) of the cluster under faults paused a leader just after it had acknowledged an update. Every fetch with that
+**Found.** An independent test of the cluster under faults paused a leader just after it had acknowledged an update. Every fetch with that
 candidate then failed for 0.8 to 3.2 s, and up to 85 unrelated rows with it.
 
 **Cause.** A fetch names the index of the root's last write of its keys, and a replica waits for that index. The leader acknowledged a write as soon
@@ -20,7 +20,7 @@ it, then a voter.
 
 **Test.** `LeaderlessReadTest.aMajorityKnowsOfACommitBeforeItIsAcknowledged`. The choice of the next replica only saves time, and no test asserts it.
 
-The tester's script then had no incomplete response in 70 pauses. A store of 729a25e9 was also upgraded node by node under a root of that release, with a kill of
+The reproduction script then had no incomplete response in 70 pauses. A store of 729a25e9 was also upgraded node by node under a root of that release, with a kill of
 the leader at each step, and none of 3,112 writes failed.
 
 **Cost.** Each write takes one more round trip to a follower, and under load that includes the fsync of the next append. With three nodes and

@@ -1,6 +1,6 @@
 # K74: an election failed cold-start rows
 
-**Found.** The documents disclosed it, and the store check excused it during any fault. An independent tester (a model) of the cluster under faults
+**Found.** The documents disclosed it, and the store check excused it during any fault. An independent test of the cluster under faults
 counted 158 incomplete responses in 4 kills of a leader.
 
 **Cause.** A root believes an absence for 1 s after the replica's proof, and every proof needed a leader. An election takes longer.

@@ -1,6 +1,6 @@
 # K76: failed writes evicted cached rows
 
-**Found by** an independent tester (a model) of the cluster under faults. 20 s into an outage of the store, a stream of refused updates had
+**Found by** an independent test of the cluster under faults. 20 s into an outage of the store, a stream of refused updates had
 made 98 of 100 cached candidates `FETCH_FAILED`.
 
 **Cause.** A root dropped the rows of a failed call too, because some of it may have applied.

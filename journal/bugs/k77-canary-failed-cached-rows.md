@@ -1,6 +1,6 @@
 # K77: a canary failed the stable version's cached rows
 
-**Found.** The documents disclosed it, and an independent tester (a model) of the cluster under faults showed it. With the store down, a canary that read a backfilled group made all 100
+**Found.** The documents disclosed it, and an independent test of the cluster under faults showed it. With the store down, a canary that read a backfilled group made all 100
 cached candidates `FETCH_FAILED` for the stable version too.
 
 **Cause.** A root keeps a row past changes of groups that no model reads. Once any model read such a group, `ScopeCache` treated the whole row as absent.

@@ -1,6 +1,6 @@
 # K79: one shard's election refused writes to the others
 
-**Found.** An independent tester (a model) of the cluster under faults sent 600 writes per second through one root, and killed one of two leaders. Up to 171 writes to the
+**Found.** An independent test of the cluster under faults sent 600 writes per second through one root, and killed one of two leaders. Up to 171 writes to the
 healthy shard got 429.
 
 **Cause.** A root had 256 permits for the writes to all shards, and the calls that waited for the election took them.

@@ -1,6 +1,6 @@
 # K80: one oversized update failed other clients' writes
 
-**Found.** An independent tester (a model) of recovery sent 10 updates that would grow a group past 16 MiB. 80 valid writes of other clients
+**Found.** An independent test of recovery sent 10 updates that would grow a group past 16 MiB. 80 valid writes of other clients
 failed with 413, which clients do not retry.
 
 **Cause.** The rule threw, which failed the whole group commit, and `WriteQueue` gave that failure to every queued call too.

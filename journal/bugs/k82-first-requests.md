@@ -1,6 +1,6 @@
 # A ready root lost its first requests
 
-**Found by** an independent tester (a model) of the whole cluster, from record 16: 18 of 3,630 responses were incomplete after four starts on a busy machine.
+**Found by** an independent test of the whole cluster, from record 16: 18 of 3,630 responses were incomplete after four starts on a busy machine.
 
 **Making it repeat.** On four idle cores only 2 or 3 were lost, but the first requests after each start took 60 to 150 ms, against about 5 ms later. So their latency is the better measure.
 
@@ -10,7 +10,7 @@ C2 leaves out the branches that it did not take, so the first real request sent 
 **Fix.** A root's C2 now compiles every branch (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). A more realistic warm-up would miss some other branch.
 Rehearsing on the real leaves would put synthetic requests into the metrics and the canary verdicts. [root-cache.md](../root-cache.md) saw no gain from the first option alone, in one run.
 
-| The tester's script, on four cores | Lost, of about 3,620 per run | First request after a restart, ms |
+| The reproduction script, on four cores | Lost, of about 3,620 per run | First request after a restart, ms |
 | --- | --- | --- |
 | Before | 2, 3, 2 | 62 to 149 |
 | After | 0, 0 | 49 to 69 |
@@ -35,7 +35,7 @@ Only every 16th call of the warm-up was JSON, always with one query, so that cod
 | **Chosen:** 800 calls, half of them JSON, with every query | 0, 0, 1, 0 | 102 to 130 | 27 to 32 |
 | 2,500 such calls, and four times the share of store reads | 0, 0, 0 | 71 to 93 | 43 to 48 |
 
-The tester's script then held in four of four runs, with 0, 0, 3 and 0 of about 3,610 lost. The longest warm-up leaves more margin, but would nearly double every root's start.
+The reproduction script then held in four of four runs, with 0, 0, 3 and 0 of about 3,610 lost. The longest warm-up leaves more margin, but would nearly double every root's start.
 
 **Test.** `ApiWarmUpTest.sendsEveryQueryOverBothProtocolsEquallyOften`, which failed before.
 

@@ -1,6 +1,6 @@
 # K83: `rollout promote` accepted a failed canary while no root answered
 
-**Found by** an independent tester (a model) of recovery. With the only root paused, a canary whose verdict was `fail` was promoted.
+**Found by** an independent test of recovery. With the only root paused, a canary whose verdict was `fail` was promoted.
 
 **Cause.** No report counted as no traffic, which is `inconclusive`, and that only warns.
 

@@ -1,6 +1,6 @@
 # K84: a root without the registry lacked a new cold-start row
 
-**Found by** an independent tester (a model) of responses. A cut-off root scored a new group, which its leaves had announced, but listed an
+**Found by** an independent test of responses. A cut-off root scored a new group, which its leaves had announced, but listed an
 unknown candidate as `ENTITY_NOT_FOUND` where other roots used the group's cold-start row.
 
 **Cause.** Leaves announced only feature definitions.

@@ -1,6 +1,6 @@
 # K85: `start-host` did not start the new store beside the old one
 
-**Found.** An independent tester (a model) of the operator's tools followed the changelog's upgrade from 0.1, and got "store is already running".
+**Found.** An independent test of the operator's tools followed the changelog's upgrade from 0.1, and got "store is already running".
 
 **Cause.** Both nodes use `store.pid` and `store.log`.
 

@@ -1,6 +1,6 @@
 # K86: a live Valkey backup failed at a group's first write
 
-**Found.** An independent tester (a model) of the operator's tools began a backfill during a backup, which then advised deleting a healthy entity.
+**Found.** An independent test of the operator's tools began a backfill during a backup, which then advised deleting a healthy entity.
 
 **Cause.** A backup begins with the layouts, and a Valkey scan has no snapshot, so later rows can have others.
 

@@ -1,6 +1,6 @@
 # K88: SIGTERM dropped calls after 1 s
 
-**Found by** an independent tester (a model) of the client API. If a client sent another call during the drain, its connection closed 1 s
+**Found by** an independent test of the client API. If a client sent another call during the drain, its connection closed 1 s
 later with its calls in progress.
 
 **Cause.** A connection's shutdown used Armeria's default drain duration, at whose end a stopping server closes at once.

@@ -1,6 +1,6 @@
 # K89: leaves that stopped during a failover of the registry stayed registered
 
-**Found by** an independent tester (a model) of start-up and the registry, with SIGTERM to the leader and six leaves at once. The next deployment
+**Found by** an independent test of start-up and the registry, with SIGTERM to the leader and six leaves at once. The next deployment
 exited with 1 and named them as offline.
 
 **Cause.** A stopping leaf skipped its deregistration if it was not connected at that instant, or if its session had expired.

@@ -1,6 +1,6 @@
 # K90: a stray quote discarded the valid rows before it
 
-Found by an independent tester (a model) of models and files. A field such as `"Golden hour" in Lisbon` lost the 1,000 rows before it, also with `--max-errors`.
+Found by an independent test of models and files. A field such as `"Golden hour" in Lisbon` lost the 1,000 rows before it, also with `--max-errors`.
 `CsvReader` dropped its chunk when the tokenizer threw.
 
 A malformed record within one line is now an invalid row, which `--max-errors` can skip. One that spans lines may have enclosed other rows,

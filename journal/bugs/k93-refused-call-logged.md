@@ -1,6 +1,6 @@
 # K93: refused calls were in the feature log
 
-**Found by** an independent tester (a model) of responses. Calls that got 429 because their client left responses unread were logged, and
+**Found by** an independent test of responses. Calls that got 429 because their client left responses unread were logged, and
 counted as answered.
 
 **Cause.** The handler recorded a call before the endpoint reserved memory for its response.

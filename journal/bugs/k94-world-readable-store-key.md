@@ -1,6 +1,6 @@
 # K94: a world-readable key and password of a Redis store were accepted
 
-**Found.** An independent tester (a model) of the clients started a root with both at mode 644.
+**Found.** An independent test of the clients started a root with both at mode 644.
 
 **Cause.** The URI's files bypassed `SecretFiles`.
 

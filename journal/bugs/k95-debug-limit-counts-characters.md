@@ -1,6 +1,6 @@
 # K95: the limit of `debug` counted characters
 
-**Found by** an independent tester (a model) of the client API. A response with non-ASCII strings had 189 MB of inputs.
+**Found by** an independent test of the client API. A response with non-ASCII strings had 189 MB of inputs.
 
 **Cause.** The sizes were UTF-16 lengths.
 

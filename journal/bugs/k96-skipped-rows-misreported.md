@@ -1,6 +1,6 @@
 # K96: `skipped` was wrong in two cases
 
-**Found.** An independent tester (a model) of the connectors saw that a write whose every feature had a newer update got a revision and was not
+**Found.** An independent test of the connectors saw that a write whose every feature had a newer update got a revision and was not
 listed. Also, after a group had expired, a different write with the same event time was `STALE_EVENT`.
 
 **Cause.** The outcome counted groups, not values. And an expiry advances the group's event time by 1 ms, so that a redelivery does not restore it.

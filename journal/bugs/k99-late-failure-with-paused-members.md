@@ -1,6 +1,6 @@
 # K99: with unresponsive members, commands failed later than after 7 s
 
-**Found by** an independent tester (a model) of start-up and the registry: 14.4 to 16.2 s with paused members, against 6.5 s with killed ones.
+**Found by** an independent test of start-up and the registry: 14.4 to 16.2 s with paused members, against 6.5 s with killed ones.
 
 **Cause.** ZooKeeper's client tries one member at a time, for 3.3 s each, with a random delay of up to 1 s between them. The 6 s of retries start at the first
 failure and are checked between attempts. Closing the client then waited for one more attempt.

@@ -1,6 +1,6 @@
 # A leaf machine's power loss
 
-**Found by** a run on separate machines, which lost 218 responses. It does not repeat on one machine. The tester's script powers off two
+**Found by** a run on separate machines, which lost 218 responses. It does not repeat on one machine. The reproduction script powers off two
 leaves three times, at 640 requests per second on 4 cores. It gave 61 incomplete responses of about 65,300 on 0b1c321a and 265 on later code, which
 looked like a regression. None was at a power loss: nearly all came 11, 47 and 83 s after the start.
 

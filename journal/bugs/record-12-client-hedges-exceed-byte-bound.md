@@ -1,6 +1,6 @@
 # The Java client's hedges exceeded the byte bound
 
-**Found by** a developer (a model), from record 12. The recorded case did not repeat: with plain frames at 20 requests per second and a
+**Found** from record 12. The recorded case did not repeat: with plain frames at 20 requests per second and a
 round trip of 15 to 24 ms, the worst leaf received 1.007 times its required bytes, and 1.058 when 8% of the responses were 60 ms late. Mixed
 sizes did break the bound. With one request in 30 taking a leaf 60 ms, two roots and no fault, the leaves received 1.47 times the bytes.
 
@@ -12,7 +12,7 @@ its round trip.
 once a health check is unanswered for twice its lowest round trip. The same run then gave 1.005, with 31 hedges denied.
 
 **The bound's other exceptions remain.** No scheme with hedges can bound every window ([byte-bound.md](../byte-bound.md)), and the limit of 1
-KB is the brief's own. A root's start and the benchmark's warm-up are still left out; that was not revisited. The retries of incomplete
+KB is the promise's own. A root's start and the benchmark's warm-up are still left out; that was not revisited. The retries of incomplete
 responses and the hedges of stalled connections follow a fault, and still count requests.
 
 **Test.** `RetryPolicyTest.hedgesOfAny30SecondsAddAtMostSixPercentOfTheBytes`. The

@@ -1,6 +1,6 @@
 # One client's large rows fail another's requests
 
-**Found by** a developer (a model), from record 15. One client asked 16 times a second for 900 rows of 64 KiB. Two others asked 50 times a
+**Found** from record 15. One client asked 16 times a second for 900 rows of 64 KiB. Two others asked 50 times a
 second for small rows, one of them on a new connection each time. The cluster and the clients shared 3 cores of a busy host. Of 1,000
 requests each, 237 and 287 were incomplete or late.
 

@@ -1,6 +1,6 @@
 # Record 18: only a running process noticed that Valkey had lost writes (partly open)
 
-**Found.** The documents recorded it, and an independent tester (a model) of the connectors confirmed it: a root that starts after the loss scores the old rows.
+**Found.** The documents recorded it, and an independent test of the connectors confirmed it: a root that starts after the loss scores the old rows.
 
 **Cause.** The commit counts were in the server and in the memory of running processes. A server with an old disk is, byte for byte, one that never had the later
 writes. [K26](k26-valkey-write-before-fsync.md) removes the losses that need no operator. An old disk, `FLUSHALL` or a forced failover needs a durable witness elsewhere.

@@ -1,6 +1,6 @@
 # K514, K522: a withdrawn version answered long after its rollback
 
-**Found by** an independent tester (a model). [K433](k433-cut-off-leaf-keeps-rolled-back-version.md) and [K483](k483-paused-replicas-block-failover.md) made a leaf
+**Found by** an independent test. [K433](k433-cut-off-leaf-keeps-rolled-back-version.md) and [K483](k483-paused-replicas-block-failover.md) made a leaf
 that cannot follow a rollback the last choice, but never refused it.
 
 - K514: a leaf is suspected after about 40 ms of silence, and the stale replica's answer then won. Pauses of 60 to 300 ms gave 6 to 30 such responses at
@@ -13,7 +13,7 @@ permits nothing else. It is consulted when a replica is selected, and again for 
 
 | Option | Result |
 | --- | --- |
-| Fail over to a stale leaf after half of the deadline | Passed the tester's scripts, failed `RandomScheduleTest` at seed 296, and bounds nothing. |
+| Fail over to a stale leaf after half of the deadline | Passed the reproduction scripts, failed `RandomScheduleTest` at seed 296, and bounds nothing. |
 | Refuse a withdrawn version at once | Not built: every rollback to a version that must be loaded would lose all of the model's partitions meanwhile. |
 | Count 30 s from the time in the deployment's history | Not built: roots get no history, and the time is that of the operator's machine. |
 | Count from when the root hears of it | Not built: a root that was cut off for 20 s would answer until 50 s. |
@@ -27,7 +27,7 @@ the operator has removed with `--force`. So all of its versions count as withdra
 
 **Wrong guess.** The first scenario test of K522 passed without the fix: `SimulatedRegistry` gave roots every deployment, which `ClusterWatcher` does not. It now does the same.
 
-**A minimum grace period was wrong.** A root at first granted 1 s however late it heard of a change, so that leaves could activate a loaded target. An independent tester (a model)
+**A minimum grace period was wrong.** A root at first granted 1 s however late it heard of a change, so that leaves could activate a loaded target. An independent test
 paused a real root for 33 s across a rollback, with one stale and one paused leaf. It then gave 14 responses of the withdrawn version, for 0.9 s. Without the minimum it gave none, and
 a root that had lacked the registry for over a minute had 1 incomplete response in 641, during 6 deployments and 6 rollbacks. One run each. `PermittedVersionsTest` covers it.
 
