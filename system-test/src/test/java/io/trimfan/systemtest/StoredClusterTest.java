@@ -68,8 +68,8 @@ class StoredClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"729a25e9-replicated", "729a25e9-sqlite"})
-    void opensTheStoreBackupsFeatureLogAndCanaryByUserOf729a25e9(String name) throws Exception {
+    @ValueSource(strings = {"729a25e9-replicated", "729a25e9-sqlite", "6331c605-replicated", "0.3.0-replicated"})
+    void opensTheStoreBackupsFeatureLogAndCanaryByUser(String name) throws Exception {
         startCluster(name);
         assertStoredResponse();
         assertBackupEqualsStore();
@@ -112,7 +112,8 @@ class StoredClusterTest {
         ObjectNode response = (ObjectNode) cluster.scoreJson(Files.readString(directory.resolve("request.json")));
         ObjectNode expected = readStoredResponse();
         assertThat(expected.at("/results/0/version").asText()).as("the canary").isEqualTo("2");
-        // The archives of 729a25e9 have a deletion, which the store reports for only 7 days after they were made.
+        // The archives of 729a25e9 and 6331c605 request a deleted candidate, which the store reports for only 7 days
+        // after they were made.
         if (response.path("debug_inputs").path(DELETED_INDEX).has("_entity_deleted")) {
             markCandidateDeleted(expected);
         }
