@@ -112,6 +112,8 @@ public final class LeafServer implements AutoCloseable {
         }
         tables = new ResidentTables(
                 streamScheduler, stream, tableMemory, budget, nullToEmpty(options.partition()), meterRegistry);
+        tables.setPlanListener(
+                (signature, planned) -> loaderThread.execute(() -> rows.prepareDecoders(signature, planned)));
         adminServer =
                 AdminServer.start(node.bindAddress().getHost(), options.adminPort(), meterRegistry, this::isReady);
         eventLoops = new EventLoops("scorer", node.threadCount());
@@ -205,9 +207,9 @@ public final class LeafServer implements AutoCloseable {
             Uninterruptibles.sleepUninterruptibly(ModelManager.DRAIN_PERIOD);
         }
         registry.close();
-        loaderThread.shutdownNow();
         eventLoops.close();
         streamLoop.close();
+        loaderThread.shutdownNow();
         adminServer.close();
     }
 

@@ -32,6 +32,11 @@ public final class RowAssembler {
         return budget;
     }
 
+    /** Spares the first frame of a version on each thread the construction of its readers. All threads meet that frame at once. */
+    void prepareDecoders(Signature signature, List<RowTable> tables) {
+        decoders.values().forEach(decoder -> decoder.prepareBatch(signature, tables));
+    }
+
     /** Passes a resident payload's batch to {@code scorer}. Returns null unless {@code tables} have exactly its rows. */
     ResidentDecoder.@Nullable Scored assembleBatch(
             Signature signature,

@@ -18,11 +18,14 @@ import io.trimfan.core.feature.ValueType;
 import io.trimfan.leaf.table.ResidentTables;
 import io.trimfan.leaf.table.StreamBudget;
 import io.trimfan.model.importer.ModelImporter;
+import io.trimfan.resident.table.RowTable;
 import io.trimfan.resident.table.TableMemory;
 import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.ManualScheduler;
 import io.trimfan.transport.Message.DesiredState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -149,6 +152,21 @@ class ResidentVersionsTest {
 
         assertThat(models.getState().findUserCanary()).isNotNull();
         assertThat(models.getState().loadedVersions()).containsExactly("abcdef", "abcdefx");
+    }
+
+    @Test
+    void planListenerGetsTheTablesOfAVersionBeforeTheyHaveLoaded() {
+        startLoadedLeaf();
+        Map<Signature, List<RowTable>> plans = new HashMap<>();
+        tables.setPlanListener(plans::put);
+
+        deploy(deployment.deployVersion("bcdefx", CHANGE));
+        assertThat(plans).hasSize(1);
+        sendBatch();
+        advanceMillis(2_000);
+
+        Signature signature = models.getState().activeModel().getSignature();
+        assertThat(plans.get(signature)).hasSize(2).isEqualTo(tables.getState().getTables(signature));
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +70,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
 
     /** The tables of one signature. */
     private static final class Version {
+        final Signature signature;
         final Signature features;
         List<StreamedTable> tables = List.of();
         long connectedNanos;
@@ -86,7 +88,12 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         int shrinkCount;
 
         Version(Signature signature) {
+            this.signature = signature;
             features = ResidentFormat.selectCandidateFeatures(signature);
+        }
+
+        List<RowTable> listRowTables() {
+            return tables.stream().map(StreamedTable::getTable).toList();
         }
 
         boolean isLoaded() {
@@ -112,6 +119,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     private long minLoadNanos;
     private boolean ticking;
     private volatile Runnable listener = () -> {};
+    private volatile BiConsumer<Signature, List<RowTable>> planListener = (_, _) -> {};
     private volatile DoubleSupplier utilizationSource = () -> 0;
     private volatile TableState state = TableState.EMPTY;
 
@@ -145,6 +153,11 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
     @Override
     public void setListener(Runnable stateListener) {
         listener = stateListener;
+    }
+
+    /** The stream's thread passes each new signature to {@code newListener}, with the tables that it will read once they have loaded. */
+    public void setPlanListener(BiConsumer<Signature, List<RowTable>> newListener) {
+        planListener = newListener;
     }
 
     /** Sets the partition whose replicas the publishers compare this leaf's capacity with. */
@@ -245,6 +258,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         version.connectedNanos = nowNanos;
         version.error = null;
         version.failedTables = List.of();
+        planListener.accept(version.signature, version.listRowTables());
         return version;
     }
 
@@ -373,8 +387,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
                 version.connectedNanos = nowNanos;
             }
             if (version.isLoaded()) {
-                tablesBySignature.put(
-                        id, version.tables.stream().map(StreamedTable::getTable).toList());
+                tablesBySignature.put(id, version.listRowTables());
             } else if (version.error != null) {
                 errors.put(id, version.error);
             }

@@ -2,6 +2,8 @@ package io.trimfan.resident.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.ImmutableIntArray;
 import io.trimfan.core.LruCache;
 import io.trimfan.core.catalog.Signature;
@@ -14,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Completes resident payloads from a leaf's tables. Each serving thread has its own. */
+/** Completes resident payloads from a leaf's tables. Each serving thread has its own. Only {@link #prepareBatch} is thread-safe. */
 public final class ResidentDecoder {
     private static final int MAX_PLAN_COUNT = 8;
 
@@ -30,12 +32,22 @@ public final class ResidentDecoder {
     private final TableMemory memory;
     private final AtomicLong frameCounter;
     private final TileScratch scratch = new TileScratch();
-    private final LruCache<Plan, ResidentBatch> batches = new LruCache<>(MAX_PLAN_COUNT, this::createBatch);
+    private final LruCache<Plan, ResidentBatch> batches = new LruCache<>(MAX_PLAN_COUNT, this::takeBatch);
+    private final Cache<Plan, ResidentBatch> preparedBatches = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_PLAN_COUNT)
+            .build();
     private ResidentFrame frame = new ResidentFrame();
 
     public ResidentDecoder(TableMemory memory) {
         this.memory = memory;
         frameCounter = memory.createFrameCounter();
+    }
+
+    /** Builds the readers that the first payload of {@code signature} on {@code tables} would wait for, which takes up to 10 ms. */
+    public void prepareBatch(Signature signature, List<RowTable> tables) {
+        Plan plan = new Plan(signature, ImmutableIntArray.of(), List.copyOf(tables));
+        preparedBatches.put(plan, createBatch(plan));
     }
 
     /**
@@ -83,6 +95,11 @@ public final class ResidentDecoder {
             // Scorers hold only addresses, which do not keep the memory of small tables allocated.
             Reference.reachabilityFence(batch);
         }
+    }
+
+    private ResidentBatch takeBatch(Plan plan) {
+        ResidentBatch prepared = preparedBatches.asMap().remove(plan);
+        return prepared != null ? prepared : createBatch(plan);
     }
 
     private ResidentBatch createBatch(Plan plan) {

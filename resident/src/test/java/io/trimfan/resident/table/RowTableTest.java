@@ -80,6 +80,15 @@ class RowTableTest {
     }
 
     @Test
+    void batchThatAnotherThreadPreparedBeforeTheLoadReadsTheRows() {
+        CompletableFuture.runAsync(() -> decoder.prepareBatch(FEATURES, tables)).join();
+        SampleRow row = createRow(0, 1, 1, 2);
+        writeRows(table, row);
+
+        assertFrameMatches(decoder, FEATURES, tables, List.of(row, row.withOrdinal(ResidentFormat.INLINE)));
+    }
+
+    @Test
     void refusesRowThatLacksSuppliedFeature() {
         SampleRow row = createRow(0, 1, 1, 2);
         Signature subset = Signature.of(List.of(FIXED, LIST));
