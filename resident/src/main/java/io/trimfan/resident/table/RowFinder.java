@@ -13,6 +13,7 @@ import io.trimfan.core.row.GroupLayout;
 import io.trimfan.resident.ResidentFormat;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
 
 /** Finds a frame's rows in one table, or among its inline rows. Not thread-safe. */
@@ -29,7 +30,7 @@ final class RowFinder {
     private final RowBuffer inlineBuffer = new RowBuffer();
     private MemorySegment inlineRows = MemorySegment.NULL;
 
-    /** By tag, whether its rows have all of {@code features}. */
+    /** By tag, whether its rows have all of {@code features}. One more element, which is false, stands for all later tags. */
     private boolean[] tagMatches;
 
     // By row of the current frame, the addresses of the row and of its tail.
@@ -50,7 +51,7 @@ final class RowFinder {
         headerOffset = table.getLayout().getHeaderOffset();
         minSlotSize = table.getLayout().getMinSlotSize();
         converter = new RowConverter(inlineLayouts, table.getLayout());
-        tagMatches = table.getTags().matchTags(features);
+        tagMatches = matchTags();
     }
 
     /** Gives the frame's inline rows the table's layout. */
@@ -126,11 +127,16 @@ final class RowFinder {
 
     /** Returns whether the table has new tags. */
     private boolean updateTags() {
-        if (table.getTags().getCount() == tagMatches.length) {
+        if (table.getTags().getCount() == tagMatches.length - 1) {
             return false;
         }
-        tagMatches = table.getTags().matchTags(features);
+        tagMatches = matchTags();
         return true;
+    }
+
+    private boolean[] matchTags() {
+        boolean[] matches = table.getTags().matchTags(features);
+        return Arrays.copyOf(matches, matches.length + 1);
     }
 
     private boolean readHeaders(int rowCount, RowKeys keys) {
@@ -149,7 +155,9 @@ final class RowFinder {
             // In a slot, this load is aligned, and so atomic.
             int tag = ALL.get(INT, header + RowLayout.TAG_OFFSET);
             VarHandle.acquireFence();
-            if (tag >= matches.length || !matches[tag]) {
+            // A branch of its own would deoptimize this loop at the first new tag, and it is 50 times slower until it
+            // is compiled again.
+            if (!matches[Math.min(tag, matches.length - 1)]) {
                 return false;
             }
             ids[row] = ALL.get(LONG, header);
