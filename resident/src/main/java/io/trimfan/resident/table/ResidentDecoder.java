@@ -44,6 +44,14 @@ public final class ResidentDecoder {
         frameCounter = memory.createFrameCounter();
     }
 
+    /**
+     * Makes C2 compile the loads of slots of every size. A table of a new size would otherwise deoptimize a frame's longest loop, at a
+     * switch of versions.
+     */
+    public static void profileSlotSizes() {
+        RowPrefetcher.profileLineCounts();
+    }
+
     /** Builds the readers that the first payload of {@code signature} on {@code tables} would wait for, which takes up to 10 ms. */
     public void prepareBatch(Signature signature, List<RowTable> tables) {
         Plan plan = new Plan(signature, ImmutableIntArray.of(), List.copyOf(tables));

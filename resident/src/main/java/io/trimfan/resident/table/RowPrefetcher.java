@@ -7,6 +7,9 @@ import static io.trimfan.core.NativeMemory.LONG;
 import static io.trimfan.core.NativeMemory.boundAddress;
 
 import io.trimfan.core.Prefetch;
+import io.trimfan.core.column.WordLayout;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
 
 /**
  * Loads rows from DRAM into the CPU cache. The loads of a short loop overlap their misses. They sum floats, which wait in a
@@ -18,6 +21,9 @@ final class RowPrefetcher {
 
     private static final int GROUP_LINE_COUNT = 8;
 
+    /** The JVM profiles a method from its 200th call on. */
+    private static final int PROFILED_CALL_COUNT = 800;
+
     private RowPrefetcher() {}
 
     /** Loads {@code size} bytes from {@code offset} of each row. */
@@ -25,6 +31,17 @@ final class RowPrefetcher {
         int lineCount = Math.ceilDiv(Math.min(size, MAX_SIZE), Prefetch.CACHE_LINE_SIZE);
         for (int line = 0; line < lineCount; line += GROUP_LINE_COUNT) {
             loadLineGroups(rows, rowCount, offset + line * Prefetch.CACHE_LINE_SIZE, lineCount - line);
+        }
+    }
+
+    /** Loads rows of every line count, often enough for C2's profile. */
+    static void profileLineCounts() {
+        try (Arena arena = Arena.ofConfined()) {
+            long[] rows = new long[WordLayout.ROW_COUNT];
+            Arrays.fill(rows, arena.allocate(MAX_SIZE).address());
+            for (int call = 0; call < PROFILED_CALL_COUNT; call++) {
+                loadLineGroups(rows, rows.length, 0, 1 + call % GROUP_LINE_COUNT);
+            }
         }
     }
 

@@ -104,6 +104,7 @@ public final class ResidentWarmUp implements AutoCloseable {
         boolean compiled = true;
         // Each round starts anew, so that compiled code also sees memory grow.
         for (int round = 0; compiled && round < DECODER_ROUND_COUNT; round++) {
+            ResidentDecoder.profileSlotSizes();
             try (ResidentWarmUp warmUp = new ResidentWarmUp(signature)) {
                 ResidentDecoder decoder = new ResidentDecoder(warmUp.memory);
                 compiled = warmUp.compileKernels(1, ResidentWarmUp::loadColumns);
