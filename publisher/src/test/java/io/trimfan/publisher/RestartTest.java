@@ -1,5 +1,6 @@
 package io.trimfan.publisher;
 
+import io.trimfan.publisher.table.TableLimits;
 import static io.trimfan.publisher.SimulatedStore.CONTENT;
 import static io.trimfan.publisher.SimulatedStore.EMBEDDING;
 import static io.trimfan.publisher.SimulatedStore.NEVER;
@@ -152,6 +153,19 @@ final class RestartTest {
 
         assertThat(cluster.tables)
                 .allSatisfy(table -> assertThat(table.rowCount).isEqualTo(2 * ENTITY_COUNT - 1));
+    }
+
+    @Test
+    void publishersWithTooLittleMemoryForTheOrdinalsStartAnew() {
+        loadSubscribers();
+        cluster.crashPublishers();
+        cluster.limits = new TableLimits(100_000, 0);
+
+        cluster.startPublishers();
+        cluster.checkPartialConvergence(20_000);
+
+        assertThat(cluster.indexes.getFirst().visitedKeyCount).isZero();
+        assertThat(cluster.indexes.getFirst().entryById).isNotEmpty();
     }
 
     @Test

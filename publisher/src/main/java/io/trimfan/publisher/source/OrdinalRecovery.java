@@ -26,6 +26,9 @@ public final class OrdinalRecovery {
 
     private static final int REQUEST_TIMEOUT_TICK_COUNT = 12;
 
+    /** A table never frees an ordinal's metadata, so a publisher with much less memory than its predecessor starts anew. */
+    private static final double MAX_METADATA_FRACTION = 0.75;
+
     private static final Comparator<IndexKeys> ORDER = Comparator.comparing(
                     (IndexKeys offer) -> offer.history().selectLatest())
             .thenComparingInt(IndexKeys::batch);
@@ -57,7 +60,7 @@ public final class OrdinalRecovery {
         return source != null;
     }
 
-    /** Returns false if the table is not empty, or no root has offered an index. */
+    /** Returns false if the table is not empty, or no root has offered an index that fits. */
     public boolean tryStart() {
         offerBySource.keySet().removeIf(IndexKeys.Source::isClosed);
         IndexKeys offer = offerBySource.values().stream().max(ORDER).orElse(null);
@@ -81,7 +84,9 @@ public final class OrdinalRecovery {
 
     public void handleKeys(IndexKeys.Source sender, IndexKeys keys) {
         if (keys.endOrdinal() == 0) {
-            if (table.getOrdinalCount() == 0 || isInProgress()) {
+            double metadataBytes = (double) keys.ordinalCount() * PublishedRowTable.METADATA_BYTES_PER_ORDINAL;
+            if ((table.getOrdinalCount() == 0 || isInProgress())
+                    && metadataBytes <= MAX_METADATA_FRACTION * context.limits().maxBytes()) {
                 offerBySource.put(sender, keys);
             }
         } else if (sender.equals(source)) {

@@ -25,7 +25,7 @@ public final class PublishedRowTable {
     public static final int NO_ORDINAL = OrdinalMap.ABSENT;
 
     /** An upper bound on the arrays below and the indexes, with their room for growth. */
-    private static final int METADATA_BYTES_PER_ORDINAL = 72;
+    public static final int METADATA_BYTES_PER_ORDINAL = 72;
 
     private static final class Entries {
         final long[] ids = new long[CHUNK_SIZE];
