@@ -27,7 +27,8 @@ Three cases needed care:
 - A root knows only an upper bound on a row's batch. Random faults found, in one seed of 1,500, that a continued pass left such a row to the next pass, which a relay then sent without it. A pass now skips only changes of the present epoch.
   4,300 seeds have passed since.
 
-Without any root's index, a table is replaced as a backlog, within the allowance. That deleted the leaf's second kind of load, its pace of 18 s, and the exception to promise 4.
+**If all roots restart too, the tables still load again.** At first such a table was replaced as a backlog, within its allowance, so that promise 4 needed no word about it. The independent check then saw a backlog of that size take over 2.5 minutes:
+plain frames pay for only 6.5% of their bytes, and a store that is sized for resident rows lets few of them through. An outage of minutes is worse than one load after the failure of every root and publisher, so that load now counts as part of the fault.
 
 The reduced `publisher-faults.json` (1.2 million posts, 8 leaves, 480 requests/s, all on 6 cores), one run each:
 

@@ -1,6 +1,5 @@
 package io.trimfan.publisher;
 
-import io.trimfan.publisher.table.TableLimits;
 import static io.trimfan.publisher.SimulatedStore.CONTENT;
 import static io.trimfan.publisher.SimulatedStore.EMBEDDING;
 import static io.trimfan.publisher.SimulatedStore.NEVER;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.trimfan.publisher.SimulatedCluster.Publisher;
 import io.trimfan.publisher.SimulatedNetwork.Node;
+import io.trimfan.publisher.table.TableLimits;
 import io.trimfan.stream.RowStream;
 import io.trimfan.stream.wire.IndexKeys;
 import java.util.Comparator;

@@ -34,7 +34,7 @@ final class RelayedLoad extends TrackedLoad implements RelayedTable, RowConsumer
 
     @Override
     public boolean isLoading() {
-        return consumer.isLoading() && canRelay(columns);
+        return getState().getPosition().baseBatch() == 0 && canRelay(columns);
     }
 
     @Override
@@ -68,7 +68,7 @@ final class RelayedLoad extends TrackedLoad implements RelayedTable, RowConsumer
     /** Returns the address of the relay that its batches should come from, or null. */
     @Nullable
     String selectBatchRelay() {
-        if (getState().getPosition().baseBatch() == 0 || !canRelay(columns)) {
+        if (isLoading() || !canRelay(columns)) {
             batchSource.leaveRelay();
         }
         return batchSource.getRelayAddress();

@@ -51,7 +51,6 @@ final class RowConsumer implements StreamConsumer {
     private int connectionBatchCount;
     private boolean isTruncationUnconfirmed;
     private boolean closed;
-    private boolean hasLoaded;
     private boolean hasEndedBatch;
     private boolean isCaughtUp;
     private Consumer<Progress> progressListener = _ -> {};
@@ -73,11 +72,6 @@ final class RowConsumer implements StreamConsumer {
 
     SubscriberState getState() {
         return state;
-    }
-
-    /** Whether its first pass is in progress. A pass that replaces a loaded table is a backlog, which the allowance limits. */
-    boolean isLoading() {
-        return !hasLoaded && state.getPosition().baseBatch() == 0;
     }
 
     /** Whether it has dropped ordinals that a publisher may still have. */
@@ -199,14 +193,16 @@ final class RowConsumer implements StreamConsumer {
     @Override
     public long getAcknowledgementDelayNanos() {
         Position position = state.getPosition();
-        return isLoading()
+        return position.baseBatch() == 0
                 ? listener.computeLoadDelayNanos((double) position.nextOrdinal() / Math.max(1, ordinalCount))
                 : 0;
     }
 
     @Override
     public int getExtraWindowBytes() {
-        boolean isIdleLoad = isLoading() && listener instanceof RelayListener table && !table.isLeafServing();
+        boolean isIdleLoad = state.getPosition().baseBatch() == 0
+                && listener instanceof RelayListener table
+                && !table.isLeafServing();
         return isIdleLoad ? Subscriber.IDLE_LOAD_WINDOW_BYTES : 0;
     }
 
@@ -219,7 +215,6 @@ final class RowConsumer implements StreamConsumer {
         }
         progressListener.accept(progress);
         if (progress.caughtUp()) {
-            hasLoaded = true;
             if (++connectionBatchCount == CONFIRMATION_BATCH_COUNT) {
                 confirmTruncation(progress.position().baseBatch());
             }

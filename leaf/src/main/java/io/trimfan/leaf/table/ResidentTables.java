@@ -286,7 +286,7 @@ public final class ResidentTables implements TableLoader, StreamedTable.Listener
         if (size < MIN_RESERVED_BYTES) {
             return 0;
         }
-        return tables.stream().allMatch(StreamedTable::isLoaded) ? size : memory.getReservedBytes();
+        return tables.stream().anyMatch(StreamedTable::isLoading) ? memory.getReservedBytes() : size;
     }
 
     private void updateTables() {

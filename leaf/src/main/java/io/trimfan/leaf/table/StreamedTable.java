@@ -1,5 +1,7 @@
 package io.trimfan.leaf.table;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.catalog.Signature;
 import io.trimfan.resident.ConvertedRows;
@@ -29,6 +31,9 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
         void onChange();
     }
 
+    /** After a restart of all publishers and roots, every table loads at once, while plain frames need more CPU time than resident ones. */
+    private static final long PACED_RELOAD_NANOS = SECONDS.toNanos(18);
+
     private final RowTable table;
     private final TableMemory memory;
     private final Listener listener;
@@ -36,15 +41,20 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     private final LongSupplier clock;
     private final long startNanos;
 
+    /** Null between loads. */
+    private @Nullable Long loadStartNanos;
+
     private Signature streamedFeatures;
     private int streamedOrdinalCount;
     private boolean loaded;
+    private boolean loading = true;
     private long batchEndNanos;
     private @Nullable TrimfanException failure;
 
     StreamedTable(Signature features, TableMemory memory, RowStream stream, Listener listener, LongSupplier clock) {
         this.clock = clock;
         startNanos = clock.getAsLong();
+        loadStartNanos = startNanos;
         this.memory = memory;
         this.listener = listener;
         table = new RowTable(features, memory);
@@ -68,6 +78,12 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
 
     boolean isLoaded() {
         return loaded;
+    }
+
+    /** Whether all its rows are arriving: at first, and again after every publisher and root has lost the ordinals. */
+    boolean isLoading() {
+        loading |= getPosition().baseBatch() == 0;
+        return loading;
     }
 
     boolean isPaused() {
@@ -110,7 +126,7 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
 
     /** A load has no limit, since it does not count against the byte bound. */
     void setByteAllowance(long byteCount) {
-        subscription.setByteAllowance(loaded ? byteCount : RowStream.UNLIMITED_BYTES);
+        subscription.setByteAllowance(isLoading() ? RowStream.UNLIMITED_BYTES : byteCount);
     }
 
     int getOrdinalCount() {
@@ -154,8 +170,15 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
 
     @Override
     public long computeLoadDelayNanos(double loadedFraction) {
+        long nowNanos = clock.getAsLong();
+        if (loadStartNanos == null) {
+            loadStartNanos = nowNanos;
+        }
         return memory.computeLoadDelayNanos(
-                table.getByteSize(), loadedFraction, clock.getAsLong() - startNanos, memory.getPacedLoadNanos());
+                table.getByteSize(),
+                loadedFraction,
+                nowNanos - loadStartNanos,
+                loaded ? PACED_RELOAD_NANOS : memory.getPacedLoadNanos());
     }
 
     @Override
@@ -176,15 +199,17 @@ final class StreamedTable implements RelayListener, TablePlan.Columns {
     @Override
     public void onBatchEnd() {
         if (failure == null) {
-            boolean isLoad = !loaded;
+            boolean isLoad = loading;
             loaded = true;
+            loading = false;
+            loadStartNanos = null;
             listener.onBatchEnd(this, isLoad);
         }
     }
 
     @Override
     public void onBytes(int byteCount) {
-        listener.onBytes(byteCount, !loaded);
+        listener.onBytes(byteCount, isLoading());
     }
 
     private void applyChange(Runnable change) {

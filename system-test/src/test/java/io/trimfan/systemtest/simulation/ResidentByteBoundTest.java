@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -163,25 +162,6 @@ class ResidentByteBoundTest {
         fixture.runCompleteTraffic(STEADY_STATE_MILLIS);
 
         assertByteBound(() -> fixture.runCompleteTraffic(120_000));
-    }
-
-    /** No root has an index, so the new publishers assign other ordinals and every table is replaced. */
-    @Test
-    void boundHoldsAfterAllPublishersAndRootsHaveRestarted() {
-        deployVectorModel(512);
-        fixture.requestsPerSecond = 1;
-        fixture.runCompleteTraffic(STEADY_STATE_MILLIS);
-        ResidentFixture.PUBLISHERS.forEach(address -> fixture.killPublisher(address, 20_000));
-        IntStream.range(0, cluster.roots.size()).forEach(candidates::restartRoot);
-        cluster.events.advanceMillis(19_000);
-        fixture.streamedRows.clear();
-
-        // The publishers return 1 s into this period.
-        assertByteBound(() -> fixture.runCompleteTraffic(40_000));
-        assertByteBound(() -> fixture.runCompleteTraffic(120_000));
-
-        assertThat(cluster.leaves.keySet()).allMatch(leafId -> fixture.streamedRows.count(leafId) >= CANDIDATE_COUNT);
-        assertThat(fixture.runCompleteTraffic(2000)).allMatch(ResidentFixture::isResident);
     }
 
     /** A burst makes a paused stream resume, and ends before its frames have repaid that. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -466,18 +467,22 @@ class ResidentScenarioTest {
     }
 
     /** Minutes of this traffic would not pay for the tables. */
-    @Test
-    void largeTablesOutliveARestartOfAllPublishers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeTablesLoadAgainOnlyIfAllRootsRestartWithAllPublishers(boolean restartsRoots) {
         ResidentFixture large = new ResidentFixture(1, 20_000);
         large.startPublishers(
                 feature -> feature.name().equals("tag_ids") || feature.name().endsWith("_count"));
         large.requestsPerSecond = 10;
         ResidentFixture.PUBLISHERS.forEach(address -> large.killPublisher(address, 30_000));
+        if (restartsRoots) {
+            IntStream.range(0, large.cluster.roots.size()).forEach(large.candidates::restartRoot);
+        }
         large.streamedRows.clear();
         large.runCompleteTraffic(38_000);
 
         assertThat(large.runCompleteTraffic(2000)).allMatch(ResidentFixture::isResident);
-        assertThat(large.streamedRows).isEmpty();
+        assertThat(large.streamedRows.isEmpty()).isEqualTo(!restartsRoots);
     }
 
     @ParameterizedTest
