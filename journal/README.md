@@ -16,6 +16,8 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [The quarter on resident rows](quarter-on-resident-rows.md)
 - [The quarter with batches and relayed loads](quarter-with-batches.md)
 - [The full size](full-size.md)
+- [Inputs that nothing was tuned to](breadth.md)
+- [Figures from before resident rows](earlier-figures.md)
 
 ## Signatures, rows and frames
 

@@ -21,4 +21,4 @@ run had a wrong score, a silent partial response or a stale row. Completeness le
 | `many-processes.json` | 30 | 100% | 4.6 / 26.7 | 330 processes. Rollbacks took at most 0.09 s. |
 | `faults.json` | 30 | 99.998% | 7.5 / 19.0 | With replicas killed, paused, slowed or cut off: none incomplete, worst second's p99 20 to 26 ms. Rollbacks took 0.04 s. On 24 cores of a contended host it missed the floor, at 99.55%. |
 | `overload.json` | 30 | 100% | 9.0 / 167 | Of 10,000 offered per second, 949 complete in the first second, then 1,206 to 1,554. Refusals take 2.1 ms (median). On a contended host, 65 to 80% of the throughput at a twofold overload. |
-| `soak.json`, 30 minutes, `--row-reuse on` | 4 | 99.995% | 5.0 / 24.8 | See [Soak](../../docs/performance.md#soak). Rollbacks took at most 0.15 s. |
+| `soak.json`, 30 minutes, `--row-reuse on` | 4 | 99.995% | 5.0 / 24.8 | See [Soak](../earlier-figures.md#soak). Rollbacks took at most 0.15 s. |

@@ -24,7 +24,7 @@ mixed cluster. The other root and leaves followed, and the registry was last. Th
 this scenario has no outage of a partition or the store and no canary of `share`: four expected cases and two of the eight mutations need those.
 The upgrade from 252ab9c was not repeated.
 
-Tree models, gRPC and overload were covered by [seven benchmark runs](../../docs/performance.md#workloads), with 6.8 billion scores and none wrong. Three missed the
+Tree models, gRPC and overload were covered by [seven benchmark runs](../earlier-figures.md#workloads), with 6.8 billion scores and none wrong. Three missed the
 completeness floor and were not repeated. The causes below include the planned outages.
 
 | Run | Incomplete outside outages | Causes |
