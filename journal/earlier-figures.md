@@ -24,7 +24,7 @@ No search had a wrong score, a silent partial response or a stale row.
 | Store's CPU time per request, ms | 1.9, 2.3 |
 | Duration of the command, s | 269, 277 |
 
-The [stock design](../docs/benchmarks.md#the-stock-grpc-design) sends trimmed columns over grpc-java, with linear models and no store, rollouts or
+The [stock design](#the-stock-grpc-design) sends trimmed columns over grpc-java, with linear models and no store, rollouts or
 replicas. Its rate is the highest that passed a 10 s step: 473 to 607 in six runs, with a median of 513. **Those runs did not alternate with
 these**, so the ratios are approximate. Nor did [those of 0.1.0-SNAPSHOT](row-reuse.md#the-default-on-one-machine) on Valkey,
 whose goodput was higher.
@@ -214,3 +214,22 @@ the smallest of 256, 512 and 768 MB that sufficed. A leaf also holds the compile
 | XGBoost JSON, depth 12, 1.7 million leaves | 193 MB | 2.6 s | 512 MB | 131 MB |
 | The same as UBJSON | 115 MB | 4.1 s | 768 MB | 131 MB |
 | LightGBM, 511 leaves per tree | 46 MB | 1.6 s | 256 MB | 56 MB |
+
+## The stock gRPC design
+
+The stock design is a separate program, `grpc-baseline`, which is not in this repository. It runs on
+loopback only. [A patch](../microbench/grpc-baseline/hosts.patch) lets a copy of it take host names. Build that copy once, with a short
+run, and put `target/grpc-baseline` and `target/workloads` on every machine.
+
+```sh
+cp -r --no-preserve=mode "$BASELINE_SOURCE" target/grpc-baseline && cp -r workloads target/
+patch -d target/grpc-baseline -p1 <microbench/grpc-baseline/hosts.patch
+WARMUP_SECONDS=5 bash target/grpc-baseline/run.sh trimmed-columns 50 1
+
+export LEAF_HOSTS="leaf0 leaf1 leaf2"   # These take the partitions in rotation. Partition N listens on port 7600 + N.
+CPU_LIST=0-1 THIS_HOST=leaf0 bash target/grpc-baseline/run.sh trimmed-columns 1 1 &   # On each leaf machine; ends after an hour.
+CPU_LIST=0-7 bash target/grpc-baseline/run.sh trimmed-columns search 15               # On the root's machine.
+```
+
+The root is its own driver, and prints one line of JSON. For two roots, start both together with the same list of rates, such as
+`100,150,200`, in place of `search`, and add their rates. The leaves' CPU time is reported only on one machine.

@@ -574,7 +574,7 @@ lasted 15 to 21 s.
 | Row reuse in 0.1.0-SNAPSHOT (03afeb0) | 1.4 | 60% at 400 |
 | `--row-reuse off` | 11 | 98% at 20 and at 60 |
 | The [first version](baseline.md), with plain frames | | 94% at 20, 66% at 60 |
-| The [stock gRPC design](../docs/benchmarks.md#the-stock-grpc-design), without a store or client | 10.4 | 100% at 20, 90% at 40, 83% at 60; at most 133 per second without a deadline |
+| The [stock gRPC design](earlier-figures.md#the-stock-grpc-design), without a store or client | 10.4 | 100% at 20, 90% at 40, 83% at 60; at most 133 per second without a deadline |
 
 Two operations need spare capacity:
 

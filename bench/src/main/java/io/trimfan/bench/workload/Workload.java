@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One workload file, as docs/benchmarks.md describes it. All data, models and requests derive from {@code seed}.
+ * One workload file, as docs/workloads.md describes it. All data, models and requests derive from {@code seed}.
  *
  * @param leafPool whether the pool assigns the leaves, so that {@code replicaCount} is only the mean
  * @param zoneCount 0 for no zones
