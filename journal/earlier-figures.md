@@ -215,6 +215,26 @@ the smallest of 256, 512 and 768 MB that sufficed. A leaf also holds the compile
 | The same as UBJSON | 115 MB | 4.1 s | 768 MB | 131 MB |
 | LightGBM, 511 leaves per tree | 46 MB | 1.6 s | 256 MB | 56 MB |
 
+## The store's write speed
+
+One shard's three nodes and the client shared a busy 32-vCPU machine and one disk. The rows have 1.2 kB. The first two lines come
+from one run of `bin/microbench --main store.StoreMeasurement URI 200`, and the others from three runs of `store.WriteMeasurement`.
+
+| | Result |
+| --- | --- |
+| Loading a million rows | 14.5 s, or 69,000 rows per second |
+| 2,000 single writes per second | 9 ms at the median, 16 ms at p99 |
+| 20,000 single writes per second | 16 to 17 ms at the median, 137 to 266 ms at p99, and 3.2 cores for the three nodes |
+| The slowest write when the leader is killed | 2.0, 1.4, 1.4 s |
+| The same when it is paused | 1.6, 1.3, 1.0 s |
+| The same when it gets SIGTERM | 0.4, 0.2, 0.2 s |
+
+That table is from commit bc27953 or earlier. In 40faf3d or earlier, with each node on 2 cores and five clients, 2,000 writes per second took 12 to 13 ms at the
+median and 30 to 40 ms at p99 in three runs. Beside them, 400 fetches of 170 rows per second took 1.4 to 2.0 ms and 4.4 to 5.6 ms, and the three
+nodes used 3.3 to 4.0 ms of CPU time per fetch. A backfill of 40,000 rows per second raised the fetches' p99 to between 19 and 24 ms.
+
+With those rows, a node of fd6ed8b or earlier took 7 to 15 s to restart and catch up.
+
 ## The stock gRPC design
 
 The stock design is a separate program, `grpc-baseline`, which is not in this repository. It runs on
