@@ -2,8 +2,13 @@ package io.trimfan.systemtest.blackbox;
 
 import static io.trimfan.systemtest.blackbox.Commands.runCommand;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Hosts that are network namespaces, with the check's own namespace as their router. The router drops packets silently,
@@ -16,6 +21,7 @@ public final class Network {
     public record Host(String name, String address) {}
 
     private final List<String> rules = new ArrayList<>();
+    private final AtomicInteger lastPartitionPriority = new AtomicInteger(1000);
     private int hostCount;
 
     /** Requires the private network and mount namespaces that the check's script in bin/ creates. */
@@ -42,10 +48,33 @@ public final class Network {
 
     /** Replaces the address of {@code host}, whose processes keep running. */
     public void assignAddress(Host host, String address) {
-        runCommand("ip -n %s address flush dev eth0".formatted(host.name));
+        removeAddress(host);
         runCommand("ip -n %s address add %s dev eth0".formatted(host.name, address));
         runCommand("ip -n %s route replace default via %s dev eth0 onlink".formatted(host.name, ROUTER_ADDRESS));
         runCommand("ip route replace %s dev %s src %s".formatted(address, host.name, ROUTER_ADDRESS));
+    }
+
+    /** Makes {@code host} silent for everyone, as a power loss does, until {@link #assignAddress}. */
+    public void removeAddress(Host host) {
+        runCommand("ip -n %s address flush dev eth0".formatted(host.name));
+    }
+
+    /** Runs {@code action} while no packet passes between the two sides. Thread-safe, and independent of other partitions. */
+    public void runWithPartition(List<Host> side, List<Host> otherSide, Runnable action) {
+        int priority = lastPartitionPriority.incrementAndGet();
+        List<String> selectors = new ArrayList<>();
+        for (Host host : side) {
+            for (Host peer : otherSide) {
+                selectors.add("priority %d from %s to %s blackhole".formatted(priority, host.address, peer.address));
+                selectors.add("priority %d from %s to %s blackhole".formatted(priority, peer.address, host.address));
+            }
+        }
+        changeRules("add", selectors, priority);
+        try {
+            action.run();
+        } finally {
+            changeRules("delete", selectors, priority);
+        }
     }
 
     public void disconnectHost(Host host, List<Host> peers) {
@@ -78,6 +107,21 @@ public final class Network {
     public void healPartitions() {
         rules.forEach(rule -> runCommand("ip rule delete " + rule));
         rules.clear();
+    }
+
+    /** One command changes all rules, so that a partition of many hosts begins and ends at once. */
+    private static void changeRules(String verb, List<String> selectors, int priority) {
+        Path file = Path.of("/run/rules-" + priority);
+        try {
+            Files.write(
+                    file,
+                    selectors.stream()
+                            .map(selector -> "rule " + verb + " " + selector)
+                            .toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        runCommand("ip -batch", file);
     }
 
     private void addRule(String selector) {

@@ -47,6 +47,7 @@ public final class NodeProcess {
     private Process process;
     private boolean isPaused;
     private String zone = "";
+    private String javaOptions = JAVA_OPTIONS;
 
     /** The words of {@code command} are separated by spaces, and the first is the role. */
     public NodeProcess(Installation installation, String name, Host host, int httpPort, String command) {
@@ -91,6 +92,11 @@ public final class NodeProcess {
         this.zone = zone;
     }
 
+    /** Takes effect at the next start, unless the check's own environment has options for the role. */
+    public void setJavaOptions(String javaOptions) {
+        this.javaOptions = javaOptions;
+    }
+
     /** Takes effect at the next start. */
     public void setExecutable(Path executable) {
         this.executable = executable;
@@ -130,7 +136,7 @@ public final class NodeProcess {
         builder.environment()
                 .putIfAbsent(
                         "TRIMFAN_%s_JAVA_OPTIONS".formatted(arguments.getFirst().toUpperCase(Locale.ROOT)),
-                        JAVA_OPTIONS);
+                        javaOptions);
         builder.environment().put("TRIMFAN_ZONE", zone);
         builder.environment().putAll(environment);
         process = Commands.startProcess(builder.redirectErrorStream(true)
@@ -155,6 +161,19 @@ public final class NodeProcess {
         if (isStarted() && isPaused != this.isPaused) {
             Commands.sendSignal(isPaused ? "STOP" : "CONT", List.of(process.pid()));
             this.isPaused = isPaused;
+        }
+    }
+
+    /** Runs {@code action} while all of the node's threads share one core. */
+    public void runOnOneCore(Runnable action) {
+        String pid = Long.toString(process.pid());
+        String output = Commands.runProcess(new ProcessBuilder("taskset", "--cpu-list", "--pid", pid));
+        String cores = output.substring(output.lastIndexOf(' ')).strip();
+        Commands.runCommand("taskset --all-tasks --cpu-list --pid %s %s".formatted(cores.split("[,-]", 2)[0], pid));
+        try {
+            action.run();
+        } finally {
+            Commands.runCommand("taskset --all-tasks --cpu-list --pid %s %s".formatted(cores, pid));
         }
     }
 

@@ -1,22 +1,29 @@
 package io.trimfan.systemtest.promises;
 
-import io.trimfan.systemtest.blackbox.BlackBoxCluster;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.trimfan.systemtest.blackbox.Call;
+import io.trimfan.systemtest.blackbox.Commands.CommandResult;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 
-/** A cluster with two roots, one of which has row reuse on once it has been restarted. */
-final class Cluster extends BlackBoxCluster {
-    static final String REUSE_ROOT = "r0";
-    static final String PLAIN_ROOT = "r1";
-    static final List<String> ROOTS = List.of(REUSE_ROOT, PLAIN_ROOT);
+/** What the clients and the operator need of a cluster. */
+interface Cluster {
+    String REUSE_ROOT = "r0";
+    String PLAIN_ROOT = "r1";
 
-    Cluster(Path directory) {
-        super(Path.of("bin/trimfan"), directory);
+    /** Returns the roots that may be sent a write now. */
+    List<String> listWritableRoots();
+
+    Call sendPost(String root, String path, String body);
+
+    default Call sendScore(String root, Request request, int deadlineMillis) {
+        return sendPost(root, "/v1/score", request.toBody(deadlineMillis));
     }
 
-    @Override
-    protected Map<String, String> getEnvironment(String nodeId) {
-        return Map.of("TRIMFAN_ROW_REUSE", REUSE_ROOT.equals(nodeId) ? "on" : "off");
-    }
+    /** Runs {@code command}, whose words are separated by spaces, on {@code files}, and returns its JSON output. */
+    JsonNode runCommand(String command, Path... files);
+
+    CommandResult tryCommand(String command, Path... files);
+
+    Path writeJsonFile(String name, Object content);
 }

@@ -3,8 +3,10 @@ package io.trimfan.systemtest.promises;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.blackbox.JsonText;
+import io.trimfan.systemtest.blackbox.Threads;
 import io.trimfan.systemtest.promises.History.Entity;
 import io.trimfan.systemtest.promises.History.RowChange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,11 +18,18 @@ import java.util.stream.LongStream;
 /** Writes and deletes rows through the roots, one call at a time, and records each entity's changes. Thread-safe. */
 final class FeatureWriter {
     private static final int BATCH_SIZE = 250;
+    private static final long FIRST_EXTRA_ID = 1_000_000;
+
+    /** The entities of a failed call never change again, so an outage must not fail many calls. */
+    private static final Duration FAILURE_BACKOFF = Duration.ofMillis(500);
 
     private final Cluster cluster;
     private final History history;
     private final RandomGenerator random;
     private final List<String> candidateGroups = new ArrayList<>();
+
+    /** The root of the next call. */
+    private String root = Cluster.REUSE_ROOT;
 
     FeatureWriter(Cluster cluster, History history, RandomGenerator random) {
         this.cluster = cluster;
@@ -38,6 +47,7 @@ final class FeatureWriter {
             candidateGroups.add(group);
         }
         for (long firstId = 0; firstId < Request.CANDIDATE_COUNT; firstId += BATCH_SIZE) {
+            drawRoot();
             writeRows(
                     Feature.CANDIDATE,
                     Set.of(group),
@@ -45,7 +55,30 @@ final class FeatureWriter {
         }
     }
 
+    /** Writes candidates that no request names, so the history does not record them. */
+    synchronized void writeExtraCandidates(int rowCount) {
+        Set<String> groups = Set.of("content", Feature.COLD_START_GROUP, Feature.ADDED_GROUP);
+        for (long firstIndex = 0; firstIndex < rowCount; firstIndex += BATCH_SIZE) {
+            Map<String, Object> values = Feature.createRow(groups, random.nextLong());
+            List<Map<String, Object>> rows = LongStream.range(firstIndex, Math.min(rowCount, firstIndex + BATCH_SIZE))
+                    .mapToObj(index -> {
+                        Map<String, Object> row = new HashMap<>(values);
+                        row.put("id", FIRST_EXTRA_ID + index);
+                        return row;
+                    })
+                    .toList();
+            Call call = sendChange(
+                    "/v1/features/write", Map.of("scope", Feature.CANDIDATE, "groups", groups, "rows", rows));
+            if (!call.isSuccessful()) {
+                throw new IllegalStateException("a write of extra candidates failed: " + call);
+            }
+        }
+    }
+
     synchronized void applyRandomChange() {
+        if (!drawRoot()) {
+            return;
+        }
         LongStream ids = LongStream.generate(() -> Request.drawId(Request.CANDIDATE_COUNT, random))
                 .limit(4);
         switch (random.nextInt(8)) {
@@ -55,6 +88,15 @@ final class FeatureWriter {
             default ->
                 writeRows(Feature.CANDIDATE, Set.of(candidateGroups.get(random.nextInt(candidateGroups.size()))), ids);
         }
+    }
+
+    /** Chooses the root of the next call, and returns false if none is writable. */
+    private boolean drawRoot() {
+        List<String> roots = cluster.listWritableRoots();
+        if (!roots.isEmpty()) {
+            root = roots.get(random.nextInt(roots.size()));
+        }
+        return !roots.isEmpty();
     }
 
     private void writeRows(String scope, Set<String> groups, LongStream ids) {
@@ -100,6 +142,10 @@ final class FeatureWriter {
     }
 
     private Call sendChange(String path, Map<String, Object> body) {
-        return cluster.sendPost(Cluster.ROOTS.get(random.nextInt(Cluster.ROOTS.size())), path, JsonText.toText(body));
+        Call call = cluster.sendPost(root, path, JsonText.toText(body));
+        if (!call.isSuccessful()) {
+            Threads.sleepFor(FAILURE_BACKOFF);
+        }
+        return call;
     }
 }

@@ -1,6 +1,7 @@
 package io.trimfan.systemtest.promises;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.promises.History.ByteWindow;
@@ -17,7 +18,12 @@ import java.util.stream.Stream;
 /** Checks a whole history: every response, and the promises that are about rates and totals. */
 final class HistoryCheck {
     private static final double MAX_BYTE_RATIO = 1.1;
-    private static final double MAX_INCOMPLETE_FRACTION = 0.001;
+    static final double MAX_INCOMPLETE_FRACTION = 0.001;
+    private static final long MAX_ROW_AGE_NANOS = SECONDS.toNanos(2);
+
+    /** The bound on a row's age holds once the change feed has had no gap for this long. */
+    private static final long FEED_RECOVERY_NANOS = SECONDS.toNanos(30);
+
     private static final List<String> EXPECTED_OBSERVATIONS = List.of(
             "UNAVAILABLE",
             "DEADLINE_EXCEEDED",
@@ -52,6 +58,11 @@ final class HistoryCheck {
                 verdicts.stream().mapToLong(Verdict::scoreCount).sum(),
                 history.rowChanges().values().stream().mapToInt(List::size).sum(),
                 history.rollouts().size());
+        System.out.printf(
+                "%,d responses lacked a partition or a fetch%n",
+                verdicts.stream()
+                        .filter(verdict -> !verdict.failedTargets().isEmpty())
+                        .count());
         return Stream.of(
                         verdicts.stream()
                                 .flatMap(
@@ -59,6 +70,7 @@ final class HistoryCheck {
                                 .toList(),
                         checkDeadline(),
                         checkAvailability(),
+                        checkCommands(),
                         checkBytes())
                 .flatMap(List::stream)
                 .toList();
@@ -69,6 +81,46 @@ final class HistoryCheck {
         return Stream.concat(EXPECTED_OBSERVATIONS.stream(), history.versions().keySet().stream())
                 .filter(expected -> verdicts.stream()
                         .noneMatch(verdict -> verdict.observations().contains(expected)))
+                .toList();
+    }
+
+    /** Checks the bound on a row's age without a fault, and that the audit found the last change of each entity. */
+    List<Violation> checkRowAges() {
+        List<Violation> violations = new ArrayList<>();
+        for (Verdict verdict : verdicts) {
+            Exchange exchange = verdict.exchange();
+            String message = "%s: %s used a row %.3f s after it was superseded, at %.3f"
+                    .formatted(
+                            exchange.phase(),
+                            exchange.call().root(),
+                            verdict.maxRowAgeNanos() / 1e9,
+                            exchange.call().startNanos() / 1e9);
+            if (exchange.phase().equals(History.AUDIT_PHASE) && verdict.maxRowAgeNanos() > 0) {
+                violations.add(new Violation(Promise.NO_LOSS, message));
+            } else if (verdict.maxRowAgeNanos() > MAX_ROW_AGE_NANOS && !followsFault(verdict)) {
+                violations.add(new Violation(Promise.PROMPT_CHANGES, message));
+            }
+        }
+        System.out.printf(
+                "The oldest row had been superseded for %.1f s%n",
+                verdicts.stream().mapToLong(Verdict::maxRowAgeNanos).max().orElse(0) / 1e9);
+        return violations;
+    }
+
+    // The faults of leaves and registry members do not affect the change feed.
+    private boolean followsFault(Verdict verdict) {
+        Call call = verdict.exchange().call();
+        return history.outages().stream()
+                .filter(outage ->
+                        !outage.target().startsWith("leaf") && !outage.target().startsWith(History.REGISTRY))
+                .anyMatch(outage -> outage.startNanos() <= call.endNanos()
+                        && call.startNanos() - outage.endNanos() <= FEED_RECOVERY_NANOS);
+    }
+
+    private List<Violation> checkCommands() {
+        return history.failedCommands().stream()
+                .filter(command -> !history.isUnavailable(History.REGISTRY, command))
+                .map(command -> new Violation(Promise.AVAILABILITY, "a command failed with a registry: " + command))
                 .toList();
     }
 
@@ -83,26 +135,39 @@ final class HistoryCheck {
 
     // An outage excuses only its own target: with p1 down, a missing p0 still counts.
     private List<Violation> checkAvailability() {
+        // The Java client fails a call at its deadline, where an HTTP call would only be late.
+        Stream<Exchange> failedClientCalls = history.exchanges().stream()
+                .filter(exchange ->
+                        isJavaClientCall(exchange) && !exchange.call().isSuccessful());
         List<Violation> violations = new ArrayList<>(checkFraction(
                 Promise.AVAILABILITY,
                 "incomplete without an outage",
-                verdicts.stream()
-                        .filter(verdict -> verdict.failedTargets().stream()
-                                .anyMatch(target -> !history.overlapsOutage(
-                                        target, verdict.exchange().call())))
-                        .map(Verdict::exchange)));
+                Stream.concat(
+                        failedClientCalls,
+                        verdicts.stream()
+                                .filter(verdict -> verdict.failedTargets().stream()
+                                        .anyMatch(target -> !history.isUnavailable(
+                                                target, verdict.exchange().call())))
+                                .map(Verdict::exchange))));
         for (Exchange exchange : history.exchanges()) {
-            if (!exchange.call().isSuccessful() && isRootRunning(exchange)) {
+            if (!exchange.call().isSuccessful() && !isJavaClientCall(exchange) && isRootRunning(exchange)) {
                 violations.add(new Violation(Promise.AVAILABILITY, exchange.phase() + ": " + exchange.call()));
             }
         }
         return violations;
     }
 
+    private static boolean isJavaClientCall(Exchange exchange) {
+        return exchange.call().root().equals(History.JAVA_CLIENT);
+    }
+
     private List<Violation> checkFraction(Promise promise, String description, Stream<Exchange> exchanges) {
         Map<String, Long> countByPhase = exchanges
                 .filter(this::isRootRunning)
-                .collect(Collectors.groupingBy(Exchange::phase, LinkedHashMap::new, Collectors.counting()));
+                .collect(Collectors.groupingBy(
+                        exchange -> exchange.phase() + " on " + exchange.call().root(),
+                        LinkedHashMap::new,
+                        Collectors.counting()));
         long count = countByPhase.values().stream().mapToLong(Long::longValue).sum();
         long requestCount =
                 history.exchanges().stream().filter(this::isRootRunning).count();
@@ -115,10 +180,8 @@ final class HistoryCheck {
     // Only an outage that began before the deadline counts, so a later one does not excuse a call that never returned.
     private boolean isRootRunning(Exchange exchange) {
         Call call = exchange.call();
-        return !history.overlapsOutage(
-                call.root(),
-                new Call(
-                        call.root(), call.startNanos(), call.startNanos() + deadlineNanos, call.status(), call.body()));
+        return !history.isRootOut(new Call(
+                call.root(), call.startNanos(), call.startNanos() + deadlineNanos, call.status(), call.body()));
     }
 
     private List<Violation> checkBytes() {

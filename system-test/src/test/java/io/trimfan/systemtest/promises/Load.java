@@ -26,9 +26,8 @@ record Load(Cluster cluster, History history, FeatureWriter writer, Options opti
             Runnable sendRequest = () -> {
                 Request request = Request.generateRequest(random);
                 String root = roots.get(random.nextInt(roots.size()));
-                String body = request.toBody(options.deadlineMillis());
                 calls.execute(() -> history.exchanges()
-                        .add(new Exchange(phase, request, cluster.sendPost(root, "/v1/score", body))));
+                        .add(new Exchange(phase, request, cluster.sendScore(root, request, options.deadlineMillis()))));
             };
             List<Future<?>> tasks = List.of(
                     timers.scheduleAtFixedRate(sendRequest, 0, SECONDS.toNanos(1) / options.requestRate(), NANOSECONDS),

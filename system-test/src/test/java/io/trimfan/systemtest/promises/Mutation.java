@@ -45,11 +45,12 @@ record Mutation(String name, Promise promise, UnaryOperator<Exchange> change) {
             new Mutation("a superseded row", Promise.FRESH_ROWS, Mutation::delayExchange),
             new Mutation("a version after its rollback", Promise.ROLLOUT_AND_ROLLBACK, Mutation::delayExchange));
 
-    /** Whether the change turns some correct exchange into a violation of the promise. */
-    boolean isDetected(History history) {
+    /** Whether the change turns one of the first {@code maxExchangeCount} exchanges with scores into a violation. */
+    boolean isDetected(History history, int maxExchangeCount) {
         return history.exchanges().stream()
                 .filter(exchange ->
                         exchange.call().isSuccessful() && exchange.call().body().contains("\"scores\""))
+                .limit(maxExchangeCount)
                 .anyMatch(exchange -> isViolated(history, change.apply(exchange)) && !isViolated(history, exchange));
     }
 

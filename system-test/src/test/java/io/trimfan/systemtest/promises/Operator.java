@@ -5,13 +5,33 @@ import io.trimfan.systemtest.blackbox.Commands.CommandResult;
 import io.trimfan.systemtest.promises.History.Rollout;
 import io.trimfan.systemtest.promises.History.Version;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /** Publishes and rolls out models with the command line, and records what each command confirmed. */
 record Operator(Cluster cluster, History history, long seed) {
-    void publishVersion(String model, String version, String... featureNames) {
-        LinearModel content = LinearModel.of(Set.of(featureNames), new SplittableRandom(seed ^ version.hashCode()));
+    private static final Map<String, Set<String>> FEATURES_BY_VERSION = Map.ofEntries(
+            Map.entry("c1", Set.of("age", "interests", "hour", "embedding", "tag_ids", "like_count", "affinity")),
+            Map.entry("c2", Set.of("age", "hour", "embedding", "thumbnail", "ctr", "aesthetics")),
+            // Shares no candidate feature with c1, so it needs a table of its own.
+            Map.entry("c3", Set.of("interests", "thumbnail", "daily_views", "share_count", "affinity")),
+            // Reads no candidate group without a cold-start row, so it scores unknown candidates too.
+            Map.entry("s1", Set.of("followed_ids", "ctr", "daily_views", "like_count")),
+            // Its payloads have the size of s1's, so only the signature tells them apart.
+            Map.entry("s2", Set.of("followed_ids", "ctr", "daily_views", "share_count")),
+            // Has the signature of s1, so only the version tells them apart.
+            Map.entry("s3", Set.of("followed_ids", "ctr", "daily_views", "like_count")));
+
+    void applyCatalog(Predicate<Feature> filter) {
+        cluster.runCommand("catalog apply", cluster.writeJsonFile("catalog.json", Feature.createCatalog(filter)));
+    }
+
+    void publishVersion(String version) {
+        String model = version.startsWith("c") ? "click" : "share";
+        LinearModel content =
+                LinearModel.of(FEATURES_BY_VERSION.get(version), new SplittableRandom(seed ^ version.hashCode()));
         JsonNode output = cluster.runCommand(
                 "model publish %s --version %s".formatted(model, version),
                 cluster.writeJsonFile(version + ".json", content.toJson()));
@@ -66,7 +86,8 @@ record Operator(Cluster cluster, History history, long seed) {
             throw new IllegalStateException("a rollback without %s gave %s".formatted(leaf, result));
         }
         String stableVersion = history.getRollouts(model).getLast().stableVersion();
-        history.rollouts().add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, null, List.of(), 0));
+        history.rollouts()
+                .add(new Rollout(model, startNanos, System.nanoTime(), stableVersion, null, List.of(), 0, List.of()));
     }
 
     void rollBackToVersion(String model, String version) {
@@ -97,6 +118,13 @@ record Operator(Cluster cluster, History history, long seed) {
                 .toList();
         history.rollouts()
                 .add(new Rollout(
-                        model, startNanos, System.nanoTime(), stableVersion, canaryVersion, canaryLeaves, userPercent));
+                        model,
+                        startNanos,
+                        System.nanoTime(),
+                        stableVersion,
+                        canaryVersion,
+                        canaryLeaves,
+                        userPercent,
+                        List.of()));
     }
 }

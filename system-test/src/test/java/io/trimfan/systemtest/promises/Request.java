@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,8 +29,29 @@ record Request(
 
     static final Map<String, String> MODEL_BY_PARTITION = Map.of("p0", "click", "p1", "click", "p2", "share");
 
+    static final List<String> PARTITIONS = List.of("p0", "p1", "p2");
+    static final List<String> MODELS = List.of("click", "share");
+
     static Request generateRequest(RandomGenerator random) {
-        int candidateCount = drawCandidateCount(random);
+        return generateRequest(random, drawCandidateCount(random));
+    }
+
+    /** Returns one request for each user, which together name every candidate. */
+    static List<Request> createAuditRequests() {
+        long candidateCount = CANDIDATE_COUNT / USER_COUNT;
+        return LongStream.range(0, USER_COUNT)
+                .mapToObj(userId -> new Request(
+                        userId,
+                        LongStream.range(userId * candidateCount, (userId + 1) * candidateCount)
+                                .boxed()
+                                .toList(),
+                        Map.of(),
+                        PARTITIONS,
+                        Map.of("hour", userId, "affinity", userId)))
+                .toList();
+    }
+
+    static Request generateRequest(RandomGenerator random, int candidateCount) {
         List<Long> candidateIds = Stream.generate(() -> drawId(CANDIDATE_COUNT + UNKNOWN_CANDIDATE_COUNT, random))
                 .limit(candidateCount)
                 .toList();
@@ -51,7 +73,7 @@ record Request(
                         Map.of("partitions", List.of("p2", "p1")),
                         List.of("p1", "p2"),
                         inlineSeeds);
-            default -> new Request(userId, candidateIds, Map.of(), List.of("p0", "p1", "p2"), inlineSeeds);
+            default -> new Request(userId, candidateIds, Map.of(), PARTITIONS, inlineSeeds);
         };
     }
 

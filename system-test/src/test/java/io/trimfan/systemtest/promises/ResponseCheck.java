@@ -1,13 +1,10 @@
 package io.trimfan.systemtest.promises;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.systemtest.blackbox.Call;
 import io.trimfan.systemtest.blackbox.JsonText;
 import io.trimfan.systemtest.promises.History.Entity;
 import io.trimfan.systemtest.promises.History.Exchange;
-import io.trimfan.systemtest.promises.History.Rollout;
 import io.trimfan.systemtest.promises.History.Version;
 import io.trimfan.systemtest.promises.Promise.Violation;
 import java.util.ArrayList;
@@ -21,18 +18,13 @@ import java.util.stream.Stream;
 
 /** Checks the content of one successful response against the history. */
 final class ResponseCheck {
-    /** How long a leaf may use its previous version after a command has confirmed the change. */
-    private static final long CONVERGENCE_NANOS = SECONDS.toNanos(2);
-
-    /** The same for a leaf that is returning from a fault, which the command did not wait for. */
-    private static final long FAULT_CONVERGENCE_NANOS = SECONDS.toNanos(30);
-
     /** The payload size from which a root without row reuse calls sendfile: 64 KiB. */
     private static final long LARGE_PAYLOAD_BIT_COUNT = (64L << 10) * Byte.SIZE;
 
     /**
      * What a response contained.
      *
+     * @param maxRowAgeNanos the longest time for which one of its rows had been superseded
      * @param observations the versions, reasons and other cases that occurred, which show what a run has exercised
      * @param failedTargets the missing partitions, and the store if a fetch failed
      */
@@ -40,6 +32,7 @@ final class ResponseCheck {
             Exchange exchange,
             List<Violation> violations,
             int scoreCount,
+            long maxRowAgeNanos,
             Set<String> observations,
             Set<String> failedTargets,
             Map<String, Long> requiredBitsByLeaf) {}
@@ -93,7 +86,10 @@ final class ResponseCheck {
                 && requiredBitsByLeaf.values().stream().anyMatch(bitCount -> bitCount >= LARGE_PAYLOAD_BIT_COUNT)) {
             observations.add("large payload");
         }
-        return new Verdict(exchange, violations, scoreCount, observations, failedTargets, requiredBitsByLeaf);
+        long maxRowAgeNanos =
+                candidates.stream().mapToLong(RowCheck::getAgeNanos).reduce(user.getAgeNanos(), Math::max);
+        return new Verdict(
+                exchange, violations, scoreCount, maxRowAgeNanos, observations, failedTargets, requiredBitsByLeaf);
     }
 
     private void checkCoverage() {
@@ -124,12 +120,12 @@ final class ResponseCheck {
         if (version == null
                 || !version.signatureId().equals(result.required("signature_id").asText())
                 || !model.equals(Request.MODEL_BY_PARTITION.get(partition))
-                || !leaf.startsWith(partition + "-")) {
+                || !history.hasServedPartition(leaf, partition)) {
             addViolation(Promise.EXACT_SCORES, "the labels of a result do not match: %.160s".formatted(result));
             return;
         }
         observations.add(versionName);
-        if (!isVersionSelected(model, versionName, leaf)) {
+        if (!VersionCheck.isVersionAllowed(history, exchange, partition, leaf, versionName)) {
             addViolation(
                     Promise.ROLLOUT_AND_ROLLBACK,
                     "%s used version %s, which was not selected for it".formatted(leaf, versionName));
@@ -154,20 +150,6 @@ final class ResponseCheck {
                 checkScore(version.model(), leaf, index, scores.get(index).floatValue());
             }
         }
-    }
-
-    private boolean isVersionSelected(String model, String version, String leaf) {
-        long convergenceNanos = history.overlapsOutage(leaf, call) ? FAULT_CONVERGENCE_NANOS : CONVERGENCE_NANOS;
-        for (Rollout rollout : history.getRollouts(model).reversed()) {
-            if (rollout.startNanos() <= call.endNanos()
-                    && version.equals(rollout.selectVersion(leaf, request.userId()))) {
-                return true;
-            }
-            if (call.startNanos() - rollout.endNanos() > convergenceNanos) {
-                break;
-            }
-        }
-        return false;
     }
 
     private void checkScore(LinearModel model, String leaf, int index, float score) {
@@ -218,10 +200,16 @@ final class ResponseCheck {
                 .filter(read -> read.name().equals(unscored.path("feature").asText()))
                 .findFirst()
                 .orElse(null);
-        if (feature == null || findSeed(feature, index) != null || !isReasonPossible(reason, feature, index)) {
+        // A root may know a row's revision, but have to fetch values that it has skipped or that a leaf lacks.
+        boolean isFailedFetch = reason.equals("FETCH_FAILED");
+        if (feature == null
+                || (isFailedFetch
+                        ? request.inlineSeeds().containsKey(feature.name())
+                        : findSeed(feature, index) != null)
+                || !isReasonPossible(reason, feature, index)) {
             addViolation(
                     Promise.NO_ABSENT_FEATURE, "%s is wrongly listed as %s".formatted(candidates.get(index), unscored));
-        } else if (reason.equals("FETCH_FAILED")) {
+        } else if (isFailedFetch) {
             failedTargets.add(History.STORE);
         } else if (feature.isStored()) {
             checkAbsence(feature, index);

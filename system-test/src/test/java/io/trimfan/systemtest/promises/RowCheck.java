@@ -51,6 +51,17 @@ final class RowCheck {
         return revision == null || (changeIndex >= 0 && isUsable(changeIndex, MAX_ROW_AGE_NANOS));
     }
 
+    /** Returns for how long the named revision had been superseded when the call began, or 0. */
+    long getAgeNanos() {
+        return changeIndex < 0
+                        || changeIndex + 1 == changes.size()
+                        || !changes.get(changeIndex + 1).call().isSuccessful()
+                ? 0
+                : Math.max(
+                        0,
+                        call.startNanos() - changes.get(changeIndex + 1).call().endNanos());
+    }
+
     /** Whether the entity lacked {@code group}, and was not deleted, recently enough for the response to rely on that. */
     boolean isAbsenceFresh(String group) {
         return IntStream.range(-1, changes.size())

@@ -1,11 +1,11 @@
 package io.trimfan.systemtest.promises;
 
+import static io.trimfan.systemtest.blackbox.Threads.runForEach;
 import static io.trimfan.systemtest.blackbox.Threads.sleepFor;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.trimfan.systemtest.blackbox.Commands.CommandResult;
 import io.trimfan.systemtest.promises.History.ByteWindow;
-import io.trimfan.systemtest.promises.History.Outage;
 import io.trimfan.systemtest.promises.Promise.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The sequence of rollouts and faults. */
@@ -30,7 +29,9 @@ final class Scenario {
     /** Enough for a burst of hedges to be a small share of a leaf's bytes. */
     private static final int BYTE_WINDOW_REQUEST_COUNT = 600;
 
-    private final Cluster cluster;
+    private record StreamCounts(double byteCount, int changeCount) {}
+
+    private final LocalCluster cluster;
     private final History history;
     private final Options options;
     private final FeatureWriter writer;
@@ -39,7 +40,7 @@ final class Scenario {
     private final Map<String, String> adminAddressByLeaf = new TreeMap<>();
     private final List<Violation> violations = new ArrayList<>();
 
-    Scenario(Cluster cluster, History history, Options options) {
+    Scenario(LocalCluster cluster, History history, Options options) {
         this.cluster = cluster;
         this.history = history;
         this.options = options;
@@ -49,18 +50,17 @@ final class Scenario {
     }
 
     /** Fills the history, and returns the violations that commands and metrics showed. */
-    List<Violation> runPhases() {
-        setUpCluster();
+    List<Violation> runPhases(List<String> clusterOptions) {
+        setUpCluster(clusterOptions);
         // The client's own JVM is cold, so this phase is checked for everything but time.
         runPhase(
                 "warm-up and root restart",
-                () -> recordOutage(Cluster.ROOTS, () -> cluster.restartNode(Cluster.REUSE_ROOT)));
+                () -> history.recordOutage(LocalCluster.ROOTS, () -> cluster.restartNode(Cluster.REUSE_ROOT)));
         runPhase("rollouts on a new group", this::rollOutNewGroup);
         measureBytes("bytes after rollback, reuse off", Cluster.PLAIN_ROOT);
         runPhase("replica faults in a rollout", this::failReplicas);
         runPhase("partition faults", this::failPartitions);
-        runPhase("publisher faults", this::failPublishers);
-        measureBytes("bytes after publisher faults", Cluster.REUSE_ROOT);
+        checkPublisherFaults();
         runPhase("store faults", this::failStore);
         runPhase("registry faults", this::failRegistry);
         runPhase("root faults in a rollback", this::failRoots);
@@ -74,7 +74,7 @@ final class Scenario {
         return violations;
     }
 
-    private void setUpCluster() {
+    private void setUpCluster(List<String> clusterOptions) {
         // The roots' caches are smaller than the data, so rows are evicted and fetched throughout.
         List<String> startOptions = new ArrayList<>(List.of(
                 "--partitions=3",
@@ -84,18 +84,10 @@ final class Scenario {
                 "--cache-megabytes=3",
                 "--publishers=2",
                 "--leaf-option=row-reuse=on"));
-        startOptions.addAll(options.clusterOptions());
+        startOptions.addAll(clusterOptions);
         cluster.startNodes(startOptions);
-        applyCatalog(feature -> !feature.group().equals(Feature.ADDED_GROUP));
-        runConcurrently(
-                () -> operator.publishVersion(
-                        "click", "c1", "age", "interests", "hour", "embedding", "tag_ids", "like_count", "affinity"),
-                // Reads no candidate group without a cold-start row, so it scores unknown candidates too.
-                () -> operator.publishVersion("share", "s1", "followed_ids", "ctr", "daily_views", "like_count"),
-                // Its payloads have the size of s1's, so only the signature tells them apart.
-                () -> operator.publishVersion("share", "s2", "followed_ids", "ctr", "daily_views", "share_count"),
-                // Has the signature of s1, so only the version tells them apart.
-                () -> operator.publishVersion("share", "s3", "followed_ids", "ctr", "daily_views", "like_count"));
+        operator.applyCatalog(feature -> !feature.group().equals(Feature.ADDED_GROUP));
+        runForEach(List.of("c1", "s1", "s2", "s3"), operator::publishVersion);
         writer.backfillUsers();
         writer.backfillCandidates("content", 100);
         writer.backfillCandidates(Feature.COLD_START_GROUP, 80);
@@ -109,8 +101,8 @@ final class Scenario {
     }
 
     private void rollOutNewGroup() {
-        applyCatalog(_ -> true);
-        operator.publishVersion("click", "c2", "age", "hour", "embedding", "thumbnail", "ctr", "aesthetics");
+        operator.applyCatalog(_ -> true);
+        operator.publishVersion("c2");
         writer.backfillCandidates(Feature.ADDED_GROUP, 100);
         operator.startCanary("click", "c2", 50);
         operator.promoteCanary("click");
@@ -135,12 +127,35 @@ final class Scenario {
 
     private void failPartitions() {
         operator.startCanary("share", "s3", 50);
-        recordOutage(List.of("p1"), () -> pauseNodes(List.of("p1-0", "p1-1"), SHORT_PAUSE, () -> {}));
-        recordOutage(List.of("p2"), () -> killNodes(List.of("p2-0", "p2-1"), () -> {}));
+        history.recordOutage(List.of("p1"), () -> pauseNodes(List.of("p1-0", "p1-1"), SHORT_PAUSE, () -> {}));
+        history.recordOutage(List.of("p2"), () -> killNodes(List.of("p2-0", "p2-1"), () -> {}));
+    }
+
+    /** The stream may carry the rows that changed during the faults, at their cost without a fault, but no whole table. */
+    private void checkPublisherFaults() {
+        StreamCounts initial = readStreamCounts();
+        runPhase("publisher faults", this::failPublishers);
+        StreamCounts recovered = readStreamCounts();
+        measureBytes("bytes after publisher faults", Cluster.REUSE_ROOT);
+        StreamCounts last = readStreamCounts();
+        double bytesPerChange = (last.byteCount - recovered.byteCount) / (last.changeCount - recovered.changeCount);
+        double extraRowCount =
+                (last.byteCount - initial.byteCount) / bytesPerChange - (last.changeCount - initial.changeCount);
+        String message = "the publishers' faults streamed %.0f rows more than changed, of %d"
+                .formatted(extraRowCount, Request.CANDIDATE_COUNT);
+        System.out.println(message);
+        if (extraRowCount > Request.CANDIDATE_COUNT / 2.0 || Double.isNaN(extraRowCount)) {
+            violations.add(new Violation(Promise.BYTE_BOUND, message));
+        }
+    }
+
+    private StreamCounts readStreamCounts() {
+        return new StreamCounts(
+                sumLeafMetric("trimfan_leaf_loaded_bytes_total") + sumLeafMetric("trimfan_leaf_streamed_bytes_total"),
+                history.rowChanges().values().stream().mapToInt(List::size).sum());
     }
 
     private void failPublishers() {
-        double initialLoadedBytes = sumLeafMetric("trimfan_leaf_loaded_bytes_total");
         // Whichever is active, taking them in turn pauses and kills an active one.
         for (String id : PUBLISHERS) {
             pauseNodes(List.of(id), SHORT_PAUSE, () -> {});
@@ -148,21 +163,15 @@ final class Scenario {
         }
         PUBLISHERS.forEach(id -> killNodes(List.of(id), () -> {}));
         sleepFor(History.RECOVERY_TIME);
-        double loadedBytes = sumLeafMetric("trimfan_leaf_loaded_bytes_total") - initialLoadedBytes;
-        if (loadedBytes > 0) {
-            violations.add(new Violation(
-                    Promise.BYTE_BOUND,
-                    "leaves loaded %.0f bytes again while one publisher was running".formatted(loadedBytes)));
-        }
         killNodes(PUBLISHERS, () -> sleepFor(SHORT_PAUSE));
     }
 
     private void failStore() {
         // Leaves each root with cached rows that lack a group which the store has.
         writer.backfillCandidates(Feature.COLD_START_GROUP, 30);
-        recordOutage(List.of(History.STORE), () -> pauseNodes(STORE_NODES, SHORT_PAUSE, () -> {}));
+        history.recordOutage(List.of(History.STORE), () -> pauseNodes(STORE_NODES, SHORT_PAUSE, () -> {}));
         sleepFor(Duration.ofSeconds(1));
-        recordOutage(List.of(History.STORE), () -> killNodes(STORE_NODES, () -> {}));
+        history.recordOutage(List.of(History.STORE), () -> killNodes(STORE_NODES, () -> {}));
     }
 
     private void failRegistry() {
@@ -213,14 +222,14 @@ final class Scenario {
     }
 
     private void runPhase(String phase, Runnable action) {
-        load.runPhase(phase, Cluster.ROOTS, () -> {
+        load.runPhase(phase, LocalCluster.ROOTS, () -> {
             action.run();
             sleepFor(History.RECOVERY_TIME);
         });
     }
 
     private void pauseNodes(List<String> ids, Duration minDuration, Runnable action) {
-        recordOutage(ids, () -> {
+        history.recordOutage(ids, () -> {
             cluster.sendSignal("STOP", ids);
             long startNanos = System.nanoTime();
             try {
@@ -234,7 +243,7 @@ final class Scenario {
 
     /** Kills the nodes, runs {@code action}, and starts them again. */
     private void killNodes(List<String> ids, Runnable action) {
-        recordOutage(ids, () -> {
+        history.recordOutage(ids, () -> {
             cluster.sendSignal("KILL", ids);
             action.run();
             if (ids.size() == 1) {
@@ -243,16 +252,6 @@ final class Scenario {
                 cluster.startNodes(List.of());
             }
         });
-    }
-
-    private void recordOutage(List<String> targets, Runnable action) {
-        long startNanos = System.nanoTime();
-        action.run();
-        targets.forEach(target -> history.outages().add(new Outage(target, startNanos, System.nanoTime())));
-    }
-
-    private void applyCatalog(Predicate<Feature> filter) {
-        cluster.runCommand("catalog apply", cluster.writeJsonFile("catalog.json", Feature.createCatalog(filter)));
     }
 
     private Map<String, Double> readLeafMetric(String series) {
