@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Row {
     private final long revision;
-    private final long valueRevision;
     private final Set<String> staleGroups;
     private final GroupLayout[] layouts;
     private final Map<GroupLayout, BitSet> retainedIndexes;
@@ -36,12 +35,11 @@ public final class Row {
     }
 
     private Row(long revision, GroupLayout[] layouts, byte @Nullable [] bytes, int offset, int size) {
-        this(revision, revision, Set.of(), layouts, Map.of(), bytes, offset, size);
+        this(revision, Set.of(), layouts, Map.of(), bytes, offset, size);
     }
 
     private Row(
             long revision,
-            long valueRevision,
             Set<String> staleGroups,
             GroupLayout[] layouts,
             Map<GroupLayout, BitSet> retainedIndexes,
@@ -49,7 +47,6 @@ public final class Row {
             int offset,
             int size) {
         this.revision = revision;
-        this.valueRevision = valueRevision;
         this.staleGroups = staleGroups;
         this.offset = offset;
         this.size = size;
@@ -75,7 +72,7 @@ public final class Row {
 
     /** Returns a view of the same bytes with other {@link #getRetainedIndexes}, which nobody may modify afterwards. */
     public Row withRetainedIndexes(Map<GroupLayout, BitSet> indexes) {
-        return new Row(revision, valueRevision, staleGroups, layouts, indexes, bytes, offset, size);
+        return new Row(revision, staleGroups, layouts, indexes, bytes, offset, size);
     }
 
     /**
@@ -102,14 +99,12 @@ public final class Row {
      * Returns a view of bytes that {@link #copyTo} wrote for a row of this one's shape and stale groups, without reading them. A null
      * {@code source} gives a row without values.
      */
-    public Row viewSameShape(
-            long rowRevision, long rowValueRevision, byte @Nullable [] source, int sourceOffset, int byteSize) {
-        return new Row(
-                rowRevision, rowValueRevision, staleGroups, layouts, retainedIndexes, source, sourceOffset, byteSize);
+    public Row viewSameShape(long rowRevision, byte @Nullable [] source, int sourceOffset, int byteSize) {
+        return new Row(rowRevision, staleGroups, layouts, retainedIndexes, source, sourceOffset, byteSize);
     }
 
     public Row withoutValues() {
-        return viewSameShape(revision, valueRevision, null, 0, size);
+        return viewSameShape(revision, null, 0, size);
     }
 
     /** Returns a view of the same bytes as {@code newRevision}, which differs from this one only in {@code changedGroups}. */
@@ -120,15 +115,10 @@ public final class Row {
                         .addAll(staleGroups)
                         .addAll(changedGroups)
                         .build();
-        return new Row(newRevision, valueRevision, newStaleGroups, layouts, retainedIndexes, bytes, offset, size);
+        return new Row(newRevision, newStaleGroups, layouts, retainedIndexes, bytes, offset, size);
     }
 
-    /** Returns the revision that the layouts and values were read from. */
-    public long getValueRevision() {
-        return valueRevision;
-    }
-
-    /** Returns the groups that have been written or removed since {@link #getValueRevision}. No model may read them. */
+    /** Returns the groups that have been written or removed since the values were read. No model may read them. */
     public Set<String> getStaleGroups() {
         return staleGroups;
     }

@@ -148,7 +148,7 @@ public record FetchedRows(
             if (row != null && row.hasValues()) {
                 byte[] bytes = new byte[row.getByteSize()];
                 row.copyTo(bytes, 0);
-                copies[index] = row.viewSameShape(row.getRevision(), row.getValueRevision(), bytes, 0, bytes.length);
+                copies[index] = row.viewSameShape(row.getRevision(), bytes, 0, bytes.length);
             }
         }
         return new FetchedRows(ids, copies, revisions, byteSizes, failedIndexes, deletedIndexes);

@@ -44,10 +44,6 @@ record CacheEntry(@Nullable Row row, long currentNanos, State state, long ttlEnd
         return row == null && ttlEndNanos != NO_TTL;
     }
 
-    boolean lacksValues() {
-        return row != null && !row.hasValues();
-    }
-
     boolean isExpired(long nowNanos) {
         return nowNanos - currentNanos >= MAX_AGE_NANOS
                 || (ttlEndNanos != NO_TTL && nowNanos - ttlEndNanos >= MAX_CHANGED_AGE_NANOS);

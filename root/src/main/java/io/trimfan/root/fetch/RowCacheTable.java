@@ -17,8 +17,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage of a {@link RowCache} for one scope: a bounded map from entity to row, which keeps the revision and shape
- * of many more rows than it keeps the values of. Thread-safe, and reads take no lock.
+ * The storage of a {@link RowCache} for one scope: a bounded map from entity to row. Thread-safe, and reads take no lock.
  */
 final class RowCacheTable {
     /*
@@ -68,9 +67,14 @@ final class RowCacheTable {
         @Nullable CacheEntry[] entries = new CacheEntry[ids.length];
         for (int idIndex = 0; idIndex < ids.length; idIndex++) {
             Descriptor descriptor = index.readDescriptor(positions[idIndex], ids[idIndex]);
-            if (descriptor != null && storage == initialStorage) {
+            if (descriptor == null || storage != initialStorage) {
+                continue;
+            }
+            Row row = viewRow(initialStorage, descriptor);
+            // The index is not told when a slab is dropped.
+            if (row == null || row.hasValues()) {
                 entries[idIndex] = new CacheEntry(
-                        viewRow(initialStorage, descriptor),
+                        row,
                         getCurrentNanos(descriptor, coverage),
                         descriptor.getState(nowNanos),
                         descriptor.ttlEndNanos());
@@ -100,7 +104,6 @@ final class RowCacheTable {
                     id,
                     new Descriptor(
                             0,
-                            0,
                             entry.currentNanos(),
                             entry.ttlEndNanos(),
                             entry.state(),
@@ -115,7 +118,6 @@ final class RowCacheTable {
         Row row = entry.row().sortGroups();
         Descriptor descriptor = new Descriptor(
                 row.getRevision(),
-                row.getValueRevision(),
                 entry.currentNanos(),
                 entry.ttlEndNanos(),
                 entry.state(),
@@ -221,7 +223,6 @@ final class RowCacheTable {
                         .getExample(descriptor.shapeIndex())
                         .viewSameShape(
                                 descriptor.revision(),
-                                descriptor.valueRevision(),
                                 storage.ring.findBytes(descriptor.slabSequence()),
                                 descriptor.offset(),
                                 descriptor.size());

@@ -13,21 +13,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded map from entity ID to a {@link Descriptor}, at 48 bytes per entry. One thread at a time may write, and any
+ * A bounded map from entity ID to a {@link Descriptor}, at 40 bytes per entry. One thread at a time may write, and any
  * number may read meanwhile.
  */
 final class RowIndex {
     /*
      * The map is 8-way set-associative, and a full bucket evicts its least recently used entry. A bucket's IDs fill one
-     * cache line and a descriptor part of one or two others. A descriptor is five longs:
+     * cache line and a descriptor half of another. A descriptor is four longs:
      *
      *   REVISION  the revision
-     *   FETCHED   the revision that the shape and values were read from
      *   TIME      the time in nanoseconds
      *   EXTENT    size (25 bits), offset / 8 (19), shape index (16), TTL_FLAG (1), state + 1 (3); 0 marks an empty entry
      *   USE       slab sequence number (32 bits), shard (16), tick of the last use (16)
      */
-    static final int ENTRY_SIZE = 48;
+    static final int ENTRY_SIZE = 40;
     static final int MAX_ROW_SIZE = (1 << 25) - 1;
     static final int MAX_SHAPE_INDEX = 0xffff;
     static final int OFFSET_ALIGNMENT = 8;
@@ -35,11 +34,10 @@ final class RowIndex {
 
     private static final int WAY_COUNT = 8;
     private static final int REVISION = 0;
-    private static final int FETCHED = 1;
-    private static final int TIME = 2;
-    private static final int EXTENT = 3;
-    private static final int USE = 4;
-    private static final int WORD_COUNT = 5;
+    private static final int TIME = 1;
+    private static final int EXTENT = 2;
+    private static final int USE = 3;
+    private static final int WORD_COUNT = 4;
     private static final int MAX_BUCKET_COUNT = Integer.MAX_VALUE / WAY_COUNT / WORD_COUNT - 2;
     /** A large array starts at a region boundary, so its header and this many longs fill the first cache line. */
     private static final int PADDING = 6;
@@ -54,7 +52,6 @@ final class RowIndex {
     /** What the index has for an entity. */
     record Descriptor(
             long revision,
-            long valueRevision,
             long nanos,
             long ttlEndNanos,
             State state,
@@ -73,44 +70,17 @@ final class RowIndex {
 
         Descriptor withLocation(int newSlabSequence, int newOffset) {
             return new Descriptor(
-                    revision,
-                    valueRevision,
-                    nanos,
-                    ttlEndNanos,
-                    state,
-                    shard,
-                    shapeIndex,
-                    newSlabSequence,
-                    newOffset,
-                    size);
+                    revision, nanos, ttlEndNanos, state, shard, shapeIndex, newSlabSequence, newOffset, size);
         }
 
         Descriptor withRevision(long newRevision, int newShapeIndex) {
             return new Descriptor(
-                    newRevision,
-                    valueRevision,
-                    nanos,
-                    ttlEndNanos,
-                    state,
-                    shard,
-                    newShapeIndex,
-                    slabSequence,
-                    offset,
-                    size);
+                    newRevision, nanos, ttlEndNanos, state, shard, newShapeIndex, slabSequence, offset, size);
         }
 
         Descriptor withState(State newState, long newNanos) {
             return new Descriptor(
-                    revision,
-                    valueRevision,
-                    newNanos,
-                    ttlEndNanos,
-                    newState,
-                    shard,
-                    shapeIndex,
-                    slabSequence,
-                    offset,
-                    size);
+                    revision, newNanos, ttlEndNanos, newState, shard, shapeIndex, slabSequence, offset, size);
         }
     }
 
@@ -141,7 +111,7 @@ final class RowIndex {
         }
         for (int position : positions) {
             int wordIndex = getWordIndex(Math.max(position, 0));
-            touchedSum += words[wordIndex] + words[wordIndex + WORD_COUNT - 1];
+            touchedSum += words[wordIndex];
         }
         Prefetch.consumeSum(touchedSum);
         return positions;
@@ -162,7 +132,6 @@ final class RowIndex {
             long stamp = lock.tryOptimisticRead();
             long foundId = ids[PADDING + position];
             long revision = words[wordIndex + REVISION];
-            long valueRevision = words[wordIndex + FETCHED];
             long nanos = words[wordIndex + TIME];
             long extent = words[wordIndex + EXTENT];
             long use = words[wordIndex + USE];
@@ -173,7 +142,6 @@ final class RowIndex {
                         ? null
                         : new Descriptor(
                                 revision,
-                                valueRevision,
                                 nanos,
                                 ttlEnd,
                                 STATES[((int) extent & (TTL_FLAG - 1)) - 1],
@@ -237,7 +205,6 @@ final class RowIndex {
         }
         ids[PADDING + position] = id;
         words[wordIndex + REVISION] = descriptor.revision;
-        words[wordIndex + FETCHED] = descriptor.valueRevision;
         words[wordIndex + TIME] = descriptor.nanos;
         words[wordIndex + EXTENT] = ((long) descriptor.size << 39)
                 | ((long) (descriptor.offset / OFFSET_ALIGNMENT) << 20)

@@ -58,7 +58,7 @@ final class ScopeCache {
         for (int index = 0; index < ids.length; index++) {
             long id = ids[index];
             CacheEntry entry = entries[index];
-            if (entry == null || entry.isExpired(nowNanos) || entry.lacksValues()) {
+            if (entry == null || entry.isExpired(nowNanos)) {
                 lookup.addMiss(index, loader.requestRow(id, groups, nowNanos, batch));
                 continue;
             }

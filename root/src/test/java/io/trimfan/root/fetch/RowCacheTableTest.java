@@ -67,23 +67,22 @@ class RowCacheTableTest {
             table.putEntry(id, 0, entry, nowNanos);
             if (id % 100 == 99) {
                 assertThat(table.findEntries(hotIds, new FeedCoverage(1), nowNanos))
-                        .allMatch(found -> found.row().hasValues());
+                        .doesNotContainNull();
             }
         }
     }
 
     @Test
-    void revisionsOutlastValuesAndTheNewestRowsHaveBoth() {
+    void onlyTheNewestRowsThatFitAreFound() {
         // The main benchmark's proportions: 1 million rows of 1.1 KB in 392 MB.
         RowCacheTable table = new RowCacheTable(392 << 13);
         long[] ids = LongStream.range(0, 1_000_000 >> 7).toArray();
         Arrays.stream(ids).forEach(id -> table.putEntry(id, 0, createEntry(TestRows.createRow(id, 1100), 0), 0));
 
         CacheEntry[] entries = table.findEntries(ids, new FeedCoverage(1), 0);
-        assertThat(Arrays.stream(entries).filter(Objects::nonNull).count()).isGreaterThan(ids.length * 98L / 100);
-        assertThat(Arrays.stream(entries).limit(5000).filter(Objects::nonNull))
-                .noneMatch(entry -> entry.row().hasValues());
+        assertThat(Arrays.stream(entries).limit(5000)).containsOnlyNulls();
         assertThat(Arrays.stream(entries).skip(6000).filter(Objects::nonNull))
+                .hasSizeGreaterThan((ids.length - 6000) * 98 / 100)
                 .allMatch(entry -> entry.row().hasValues());
     }
 
@@ -148,8 +147,6 @@ class RowCacheTableTest {
         assertThat(actual.row().getByteSize()).isEqualTo(expected.row().getByteSize());
         assertThat(actual.row().getLayouts())
                 .containsExactlyInAnyOrderElementsOf(expected.row().getLayouts());
-        if (actual.row().hasValues()) {
-            assertThat(actual.row().toValues()).isEqualTo(expected.row().toValues());
-        }
+        assertThat(actual.row().toValues()).isEqualTo(expected.row().toValues());
     }
 }

@@ -47,7 +47,6 @@ class RowCacheTransitionTest {
         Row row = lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows()[0];
 
         assertThat(row.getRevision()).isEqualTo(3);
-        assertThat(row.getValueRevision()).isOne();
         assertThat(row.getStaleGroups()).containsOnly("b", "c");
         assertThat(fetchedRowCount).isZero();
     }
@@ -59,7 +58,8 @@ class RowCacheTransitionTest {
         assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0)).isOne();
         advanceWithProof(2000);
 
-        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows()).allMatch(row -> row.getValueRevision() == 3);
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows())
+                .allMatch(row -> row.getRevision() == 3 && row.getStaleGroups().isEmpty());
     }
 
     @Test
@@ -68,7 +68,8 @@ class RowCacheTransitionTest {
         assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").getRevision(0)).isOne();
         advanceWithProof(2000);
 
-        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows()).allMatch(row -> row.getValueRevision() == 3);
+        assertThat(lookUpRows(GroupDemand.REQUIRED_GROUPS, "a").rows())
+                .allMatch(row -> row.getRevision() == 3 && row.getStaleGroups().isEmpty());
     }
 
     @Test
