@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
+import io.trimfan.core.BackgroundPriority;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.RootRecord;
 import io.trimfan.node.CongestionControl;
@@ -181,6 +182,8 @@ public final class RootServer implements AutoCloseable {
         monitor.start(hasChangeFeed);
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
+        // All roots pass the compiler's thresholds together, with their first requests and with each new kind of event.
+        BackgroundPriority.applyToCompilerThreads();
         ApiServer server = ApiServer.start(
                 node.bindAddress(),
                 congestionControl,

@@ -17,6 +17,8 @@ import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Credentials;
 import io.trimfan.node.Role;
 import io.trimfan.node.WarmUpRunner;
+import io.trimfan.root.admission.RequestPermit;
+import io.trimfan.root.api.call.Admission;
 import io.trimfan.root.api.call.ApiMethod;
 import io.trimfan.root.api.call.ScoreHandler;
 import io.trimfan.root.api.grpc.GrpcCodec;
@@ -35,8 +37,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,8 +90,9 @@ public final class ApiWarmUp {
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         AtomicBoolean accepting = new AtomicBoolean();
         TrafficWindow traffic = new TrafficWindow(System::nanoTime);
-        ApiMethod method =
-                ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, traffic, null, null));
+        ApiMethod method = addLateRefusals(
+                ApiServer.createScoreMethod(new ScoreHandler(service, accepting::get, registry, traffic, null, null)),
+                accepting::get);
         try (ClientPort port = new ClientPort(
                         LOOPBACK_ADDRESS,
                         null,
@@ -136,6 +142,23 @@ public final class ApiWarmUp {
         } catch (IOException | RuntimeException e) {
             logger.warn("The warm-up of the client API ended early", e);
         }
+    }
+
+    /** Until it is {@code accepting}, {@code method} refuses calls from their headers. The result refuses half of them after their bodies, as a worker does. */
+    private static ApiMethod addLateRefusals(ApiMethod method, BooleanSupplier accepting) {
+        Admission lateRefusal = new Admission.Admitted(
+                _ -> CompletableFuture.supplyAsync(() -> {
+                    throw RequestPermit.createOverloadError();
+                }),
+                () -> {});
+        AtomicInteger refusalCount = new AtomicInteger();
+        return new ApiMethod(
+                method.grpcMethod(),
+                method.jsonPath(),
+                method.role(),
+                (call, codec) -> accepting.getAsBoolean() || refusalCount.incrementAndGet() % 2 == 0
+                        ? method.handler().admitCall(call, codec)
+                        : lateRefusal);
     }
 
     private static Http2Headers createGrpcHeaders(ApiMethod method, String authority, String authorization) {
