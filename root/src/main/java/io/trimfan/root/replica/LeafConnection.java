@@ -252,8 +252,8 @@ public final class LeafConnection implements LinkListener {
         return pendingRequests.getCount();
     }
 
-    /** Sends a heartbeat if the connection is idle, sooner after a stall, and closes it after a long silence. */
-    void checkLiveness(long nowNanos) {
+    /** Sends a heartbeat if the connection is idle, sooner after a stall, and closes it {@code closeDelayNanos} after the silence timeout. */
+    void checkLiveness(long nowNanos, long closeDelayNanos) {
         boolean wasSuspected = suspected;
         suspected = getHealth(nowNanos) == Health.EJECTED;
         if (suspected && !wasSuspected) {
@@ -261,7 +261,7 @@ public final class LeafConnection implements LinkListener {
         }
         unansweredBytes.recordSilence(monitor.getSilenceNanos(nowNanos), nowNanos);
         long intervalNanos = monitor.hasStalled() ? STALLED_HEARTBEAT_INTERVAL_NANOS : HEARTBEAT_INTERVAL_NANOS;
-        if (monitor.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS) {
+        if (monitor.getSilenceNanos(nowNanos) > SILENCE_TIMEOUT_NANOS + closeDelayNanos) {
             close(new IOException("no answer for %d s".formatted(NANOSECONDS.toSeconds(SILENCE_TIMEOUT_NANOS))));
         } else if (established && !pingPending && monitor.getIdleNanos(nowNanos) > intervalNanos) {
             monitor.recordRequest(nowNanos);

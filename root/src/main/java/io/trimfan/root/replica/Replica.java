@@ -10,6 +10,7 @@ import io.trimfan.transport.LeafIdentity;
 import io.trimfan.transport.Message.Announcement;
 import java.net.SocketException;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +23,14 @@ final class Replica {
 
     private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(1000);
 
+    /** A lost zone silences a third of all roots' connections at once. Closing and reopening them in one round would stall the workers. */
+    private static final long MAX_CLOSE_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+
     private static final Logger logger = LoggerFactory.getLogger(Replica.class);
 
     private final WorkerContext context;
     private final LeafEndpoint endpoint;
+    private final long closeDelayNanos;
     private @Nullable LeafConnection connection;
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
     private long closeNanos;
@@ -41,6 +46,7 @@ final class Replica {
     Replica(WorkerContext context, LeafEndpoint endpoint) {
         this.context = context;
         this.endpoint = endpoint;
+        closeDelayNanos = new SplittableRandom(endpoint.leafId().hashCode()).nextLong(MAX_CLOSE_DELAY_NANOS);
         closeNanos = context.scheduler().getNanoTime();
     }
 
@@ -87,7 +93,7 @@ final class Replica {
                 context.connector().connect(endpoint.address(), connection);
             }
         } else if (required || connection.getPendingCount() > 0) {
-            connection.checkLiveness(nowNanos);
+            connection.checkLiveness(nowNanos, closeDelayNanos);
         } else {
             connection.close(null);
             failing = false;

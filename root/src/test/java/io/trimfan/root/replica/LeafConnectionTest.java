@@ -81,10 +81,10 @@ class LeafConnectionTest {
     @Test
     void silentLeafIsClosedAfterTimeout() {
         sendRequest();
-        connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS);
+        connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS, 0);
         assertThat(listener.outcomes).isEmpty();
 
-        connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS + 1);
+        connection.checkLiveness(LeafConnection.SILENCE_TIMEOUT_NANOS + 1, 0);
 
         assertThat(listener.outcomes).containsExactly(Reason.UNAVAILABLE);
         assertThat(worker.links.get(ADDRESS).isClosed()).isTrue();
@@ -97,8 +97,8 @@ class LeafConnectionTest {
         worker.scheduler.advanceToMillis(latencyMillis);
         connection.onMessage(createReply(REQUEST_ID, SIGNATURE.getId(), 1), 0);
         long dueNanos = worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(intervalMillis) + 1;
-        connection.checkLiveness(dueNanos - 1);
-        connection.checkLiveness(dueNanos);
+        connection.checkLiveness(dueNanos - 1, 0);
+        connection.checkLiveness(dueNanos, 0);
 
         assertThat(worker.links.get(ADDRESS).getLatest(Message.Ping.class).sentNanos())
                 .isEqualTo(dueNanos);
@@ -110,7 +110,7 @@ class LeafConnectionTest {
         LinkBacklog backlog = worker.context.admission().getLinkBacklog();
         assertThat(backlog.getBacklogBytes()).isPositive();
 
-        connection.checkLiveness(worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(50));
+        connection.checkLiveness(worker.scheduler.getNanoTime() + MILLISECONDS.toNanos(50), 0);
 
         assertThat(backlog.getBacklogBytes()).isZero();
     }
