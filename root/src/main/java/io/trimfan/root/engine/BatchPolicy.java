@@ -1,13 +1,14 @@
 package io.trimfan.root.engine;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides from the root's rate and a worker's recent costs how long a fan-out waits for others, and how many form a batch. Only the worker's thread
+ * Decides from a worker's recent traffic how long a fan-out waits for others, and how many form a batch. Only the worker's thread
  * accesses it. Delays that come from a lack of CPU time must not shrink the batches, which save CPU time. See journal/request-batches.md.
  */
 final class BatchPolicy {
@@ -23,29 +24,41 @@ final class BatchPolicy {
     private static final int REMAINING_TIME_DIVISOR = 8;
     private static final int SPARE_TIME_DIVISOR = 4;
 
+    private static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
+
     // A sample moves an estimate by this share of their difference.
     private static final double SLOW_WEIGHT = 1.0 / 32;
     private static final double FAST_WEIGHT = 1.0 / 4;
 
     private final long maxWindowNanos;
-    private final ArrivalRate arrivals;
+    private long lastArrivalNanos;
+    private double meanGapNanos = (double) MAX_GAP_NANOS;
+    private double meanFrameCount;
     private double meanFrameBytes;
     private double meanFetchNanos;
     private double serialNanos;
+    private double peakRequestCount;
     private final LowEstimate sendTime = new LowEstimate();
     private final LowEstimate gatherTime = new LowEstimate();
 
     /** By partition, because nearly every fan-out to many partitions has one preempted leaf. */
     private final Map<String, LowEstimate> scoringTimes = new HashMap<>();
 
-    BatchPolicy(long maxWindowNanos, ArrivalRate arrivals) {
+    BatchPolicy(long maxWindowNanos, long nowNanos) {
         this.maxWindowNanos = maxWindowNanos;
-        this.arrivals = arrivals;
+        lastArrivalNanos = nowNanos;
     }
 
-    /** See {@link ArrivalRate#recordArrival}. */
-    void recordArrival(int frameCount, int requestCount, int busyArrivalCount, long nowNanos) {
-        arrivals.recordArrival(frameCount, requestCount, busyArrivalCount, nowNanos);
+    /**
+     * Records a fan-out that is ready, while its worker has {@code requestCount} requests in progress. The {@code declinedCount} requests
+     * that the worker has passed on since the last call count as arrivals, because it would take them if it batched.
+     */
+    void recordArrival(int frameCount, int requestCount, int declinedCount, long nowNanos) {
+        long gapNanos = Math.min(nowNanos - lastArrivalNanos, MAX_GAP_NANOS) / (1 + declinedCount);
+        meanGapNanos += SLOW_WEIGHT * ((double) gapNanos - meanGapNanos);
+        lastArrivalNanos = nowNanos;
+        meanFrameCount += SLOW_WEIGHT * (frameCount - meanFrameCount);
+        peakRequestCount = Math.max(requestCount, peakRequestCount - SLOW_WEIGHT);
     }
 
     /** Records how long a fetch took, and returns by how much that exceeds twice the mean. */
@@ -72,7 +85,7 @@ final class BatchPolicy {
 
     /** Returns how long a fan-out may wait for others, if its response is due in {@code remainingNanos}. */
     long computeWindowNanos(long remainingNanos) {
-        double frameRate = arrivals.getFramesPerSecond();
+        double frameRate = meanFrameCount * (double) SECONDS.toNanos(1) / Math.max(1, meanGapNanos);
         long affordableNanos = Math.min(
                 remainingNanos / REMAINING_TIME_DIVISOR, (remainingNanos - gatherTime.getNanos()) / SPARE_TIME_DIVISOR);
         return Longs.min(maxWindowNanos, affordableNanos, (long) (WINDOW_NANOS_PER_FRAME_RATE * frameRate));
@@ -80,12 +93,12 @@ final class BatchPolicy {
 
     /** Returns the size at which a batch starts before the end of its window. It is 1 unless waiting would pay. */
     int computeMaxSize(long windowNanos) {
-        if (windowNanos <= arrivals.getMeanGapNanos()) {
+        if (windowNanos <= meanGapNanos) {
             return 1;
         }
         double size =
                 Math.min(MAX_WRITE_BYTES / Math.max(1, meanFrameBytes), windowNanos / 2.0 / Math.max(1, serialNanos));
         // Callers that await each response before their next request send no more once all of them are in the batch.
-        return Math.clamp((long) Math.min(size, arrivals.getPeakRequestCount()), 1, MAX_SIZE);
+        return Math.clamp((long) Math.min(size, Math.ceil(peakRequestCount)), 1, MAX_SIZE);
     }
 }

@@ -47,12 +47,12 @@ final class FanOutBatcher {
     /** Starts {@code member}, whose fetch began at {@code fetchStartNanos}, now or within a fraction of its remaining time. */
     void addMember(Member member, int frameCount, long fetchStartNanos, long responseDueNanos) {
         long nowNanos = scheduler.getNanoTime();
-        policy.recordArrival(frameCount, load.getRequestCount(), load.takeBusyArrivalCount(), nowNanos);
+        policy.recordArrival(frameCount, load.getRequestCount(), load.takeDeclinedCount(), nowNanos);
         long windowNanos = policy.computeWindowNanos(responseDueNanos - nowNanos);
         int maxSize = policy.computeMaxSize(windowNanos);
         // A slow fetch has used up that much of the wait, so the slowest requests lose no time to batches.
         long waitNanos = windowNanos - policy.recordFetch(nowNanos - fetchStartNanos);
-        load.setBatchLimits(maxSize, windowNanos);
+        load.setBatchSize(maxSize);
         members.add(member);
         if (members.size() >= maxSize || waitNanos <= 0) {
             startBatch();

@@ -86,7 +86,6 @@ public final class ScoringEngine implements ScoringService {
         meterRegistry.gauge(
                 "trimfan.root.index.age.seconds", context.index(), index -> index.getAgeNanos(clock.getAsLong()) / 1e9);
         SplittableRandom seeds = new SplittableRandom(settings.seed());
-        ArrivalRate arrivals = new ArrivalRate(clock.getAsLong());
         for (WorkerRuntime runtime : runtimes) {
             RandomGenerator random = seeds.split();
             WorkerContext workerContext = new WorkerContext(
@@ -104,7 +103,7 @@ public final class ScoringEngine implements ScoringService {
                 connections.setCatalogRelay(catalogRelay);
             }
             WorkerLoad load = new WorkerLoad(clock.getAsLong());
-            BatchPolicy policy = new BatchPolicy(settings.maxBatchWait().toNanos(), arrivals);
+            BatchPolicy policy = new BatchPolicy(settings.maxBatchWait().toNanos(), clock.getAsLong());
             workers.add(new Worker(
                     runtime.scheduler(),
                     runtime.connector(),

@@ -8,14 +8,9 @@ import java.util.List;
 record WorkerAssignment(Worker worker, boolean hasLargeRows) {
     /** Large rows occupy a worker and its connections for a long time, so they get the half of {@code workers} that fills last. */
     static WorkerAssignment assignWorker(List<Worker> workers, boolean hasLargeRows) {
-        long nowNanos = workers.getFirst().scheduler().getNanoTime();
-        Worker worker;
+        Worker worker = addRequest(hasLargeRows ? workers.subList(workers.size() / 2, workers.size()) : workers);
         if (hasLargeRows) {
-            List<Worker> lastWorkers = workers.subList(workers.size() / 2, workers.size());
-            worker = addRequest(lastWorkers, countFewestStalls(lastWorkers), nowNanos);
             worker.load().addLargeRows();
-        } else {
-            worker = addToBatch(workers, nowNanos);
         }
         return new WorkerAssignment(worker, hasLargeRows);
     }
@@ -27,30 +22,13 @@ record WorkerAssignment(Worker worker, boolean hasLargeRows) {
         worker.load().removeRequest();
     }
 
-    /** A lost packet stalls one worker's connection to a leaf, and not those of the others. */
-    private static int countFewestStalls(List<Worker> workers) {
+    private static Worker addRequest(List<Worker> workers) {
+        long nowNanos = workers.getFirst().scheduler().getNanoTime();
+        // A lost packet stalls one worker's connection to a leaf, and not those of the others.
         int minStalledCount = Integer.MAX_VALUE;
         for (Worker worker : workers) {
             minStalledCount = Math.min(minStalledCount, worker.connections().getStalledPartitionCount());
         }
-        return minStalledCount;
-    }
-
-    /** Workers take whole batches, so that using more workers does not shrink the batches. */
-    private static Worker addToBatch(List<Worker> workers, long nowNanos) {
-        int minStalledCount = countFewestStalls(workers);
-        for (Worker worker : workers) {
-            if (worker.connections().getStalledPartitionCount() <= minStalledCount
-                    && worker.load().tryJoinBatch(nowNanos)) {
-                return worker;
-            }
-        }
-        Worker worker = addRequest(workers, minStalledCount, nowNanos);
-        worker.load().openBatch(nowNanos);
-        return worker;
-    }
-
-    private static Worker addRequest(List<Worker> workers, int minStalledCount, long nowNanos) {
         for (Worker worker : workers) {
             if (worker.connections().getStalledPartitionCount() <= minStalledCount
                     && worker.load().tryAddRequest(nowNanos)) {

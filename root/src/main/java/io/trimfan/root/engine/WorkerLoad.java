@@ -46,16 +46,7 @@ final class WorkerLoad {
     private int batchSize = 1;
 
     @GuardedBy("this")
-    private long batchWindowNanos;
-
-    @GuardedBy("this")
-    private int freeMemberCount;
-
-    @GuardedBy("this")
-    private long batchEndNanos;
-
-    @GuardedBy("this")
-    private int busyArrivalCount;
+    private int declinedCount;
 
     WorkerLoad(long nowNanos) {
         busyUntilNanos = nowNanos;
@@ -63,50 +54,28 @@ final class WorkerLoad {
 
     /** Adds a request unless it would wait for the work of more earlier ones than its batch has. */
     synchronized boolean tryAddRequest(long nowNanos) {
-        boolean isAvailable = !isBusy(nowNanos);
-        if (isAvailable) {
-            addRequest(nowNanos);
-        } else {
-            busyArrivalCount++;
-        }
-        return isAvailable;
-    }
-
-    @GuardedBy("this")
-    private boolean isBusy(long nowNanos) {
-        // A fan-out of large frames shares no packets, and would only delay the worker's earlier request.
+        // A fan-out of large frames shares no packets, and would only delay the answers to the worker's earlier
+        // request.
         int maxRequestCount = meanFrameBytes > BatchPolicy.MAX_WRITE_BYTES
                 ? 1
                 : MAX_REQUEST_COUNT + REQUESTS_PER_MEMBER * (batchSize - 1);
-        return requestCount > 0
-                && (hasLargeRows()
-                        || requestCount >= maxRequestCount
-                        || busyUntilNanos - nowNanos > (batchSize - 1) * estimateWorkNanos());
-    }
-
-    /** Returns how many requests have found the worker busy since the last call. */
-    synchronized int takeBusyArrivalCount() {
-        int count = busyArrivalCount;
-        busyArrivalCount = 0;
-        return count;
-    }
-
-    /** Reserves the root's next requests for this worker, until they fill the batch of the request that was just added. */
-    synchronized void openBatch(long nowNanos) {
-        freeMemberCount = batchSize - 1;
-        batchEndNanos = nowNanos + batchWindowNanos;
-    }
-
-    /** Adds a request if the open batch has room. A request in a batch costs a fraction of one that another worker sends alone. */
-    synchronized boolean tryJoinBatch(long nowNanos) {
-        boolean isOpen = freeMemberCount > 0 && nowNanos - batchEndNanos < 0 && !hasLargeRows();
-        if (isOpen) {
-            freeMemberCount--;
-            if (!tryAddRequest(nowNanos)) {
-                addRequest(nowNanos);
-            }
+        boolean available = requestCount == 0
+                || (!hasLargeRows()
+                        && requestCount < maxRequestCount
+                        && busyUntilNanos - nowNanos <= (batchSize - 1) * estimateWorkNanos());
+        if (available) {
+            addRequest(nowNanos);
+        } else {
+            declinedCount++;
         }
-        return isOpen;
+        return available;
+    }
+
+    /** Returns how often {@link #tryAddRequest} has failed since the last call. */
+    synchronized int takeDeclinedCount() {
+        int count = declinedCount;
+        declinedCount = 0;
+        return count;
     }
 
     synchronized void addRequest(long nowNanos) {
@@ -115,10 +84,9 @@ final class WorkerLoad {
         busyUntilNanos = nowNanos + Math.clamp(busyUntilNanos - nowNanos, 0, (batchSize - 1) * workNanos) + workNanos;
     }
 
-    /** Sets how many requests the worker now collects for one batch, and for how long. */
-    synchronized void setBatchLimits(int maxMemberCount, long windowNanos) {
+    /** Sets the number of requests that the worker now collects for one batch. */
+    synchronized void setBatchSize(int maxMemberCount) {
         batchSize = maxMemberCount;
-        batchWindowNanos = windowNanos;
     }
 
     @GuardedBy("this")

@@ -24,7 +24,6 @@ class FanOutBatcherTest {
     private final List<String> events = new ArrayList<>();
     private final List<Long> waitMillis = new ArrayList<>();
     private final Set<Long> seeds = new HashSet<>();
-    private final ArrivalRate arrivals = new ArrivalRate(0);
     private FanOutBatcher batcher = createBatcher(15);
     private long nowMillis;
     private int frameCount = 40;
@@ -143,22 +142,6 @@ class FanOutBatcherTest {
         assertThat(waitMillis).containsOnly(12L);
     }
 
-    @Test
-    void workerThatWasIdleBatchesItsFirstRequests() {
-        addRequests(20);
-        runSteadyTraffic(4);
-        scheduler.advanceToMillis(nowMillis += 15);
-        seeds.clear();
-        waitMillis.clear();
-
-        batcher = createBatcher(15);
-        IntStream.range(0, 3).forEach(_ -> addMember("first"));
-        scheduler.advanceToMillis(nowMillis + 15);
-
-        assertThat(waitMillis).hasSize(3);
-        assertThat(seeds).hasSize(1);
-    }
-
     @ParameterizedTest
     @CsvSource({"0, 12", "10, 2", "20, 0"})
     void slowFetchCountsAsWaiting(int millis, long expectedWaitMillis) {
@@ -232,7 +215,7 @@ class FanOutBatcherTest {
         return new FanOutBatcher(
                 new WorkerRuntime(scheduler, (_, _) -> {}),
                 new SplittableRandom(1),
-                new BatchPolicy(MILLISECONDS.toNanos(maxWaitMillis), arrivals),
+                new BatchPolicy(MILLISECONDS.toNanos(maxWaitMillis), 0),
                 load,
                 new RootMetrics(new SimpleMeterRegistry()));
     }

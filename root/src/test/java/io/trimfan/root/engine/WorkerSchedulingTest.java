@@ -67,27 +67,10 @@ class WorkerSchedulingTest {
     }
 
     @Test
-    void busyWorkerFillsItsOpenBatchUntilTheWindowEnds() {
-        WorkerLoad load = new WorkerLoad(0);
-        load.setBatchLimits(4, MILLISECONDS.toNanos(10));
-        LongStream.range(0, 30).forEach(load::addRequest);
-        assertThat(load.tryJoinBatch(0)).isFalse();
-
-        load.openBatch(0);
-        assertThat(LongStream.range(0, 10).filter(load::tryJoinBatch)).hasSize(3);
-        assertThat(load.getRequestCount()).isEqualTo(33);
-
-        load.openBatch(0);
-        assertThat(load.tryJoinBatch(MILLISECONDS.toNanos(10))).isFalse();
-        load.addLargeRows();
-        assertThat(load.tryJoinBatch(0)).isFalse();
-    }
-
-    @Test
     void workerTakesABatchOfRequestsAtOnce() {
         WorkerLoad load = new WorkerLoad(0);
         IntStream.range(0, 100).forEach(_ -> load.recordSends(1_000_000, 25_000));
-        load.setBatchLimits(4, MILLISECONDS.toNanos(10));
+        load.setBatchSize(4);
 
         assertThat(LongStream.generate(() -> 0).limit(10).filter(load::tryAddRequest))
                 .hasSize(4);
