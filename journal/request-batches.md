@@ -52,7 +52,7 @@ At [full size](full-size.md) a batch had only 1.35 requests at 15,000/s, and 1.1
 | --- | --- | --- |
 | Wait an eighth of the time that the leaves do not need | Preempted leaves took 20 to 55 ms, so the window fell below the gap between requests. | An eighth of the remaining time, or a quarter of what a low estimate of the leaves' time spares. A fetch of over twice the mean counts as waiting. |
 | A batch has as much work as half of the wait | The slowest of 40 leaves is nearly always a preempted one. | Each partition has its own low estimate. |
-| A worker that does not batch takes 6 requests | The others went to further workers, and then none had the rate to batch. | Requests that find a worker busy count towards the rate, which is now [the whole root's](#a-step-of-the-load). |
+| A worker that does not batch takes 6 requests | The others went to further workers, and then none had the rate to batch. | Requests that a worker passes on count towards its rate. |
 
 A first version waited a fifth of the spare time, up to 15 ms. That put the simulated p99 of `SlowMachineTest` 0.3 ms over its limit, so the wait is now up to 13 ms.
 These figures are that first version's: three alternating pairs on one idle machine, with `slow-machines.json` changed to 20 partitions, 100,000 posts and 800 requests/s. All were 100% complete. That disturbance is far milder than the full size's.
@@ -94,7 +94,7 @@ On [the quarter](quarter-with-faults.md), every step up lost about 60% of its fi
 A message costs several times more between machines than on one, so this needs real links: three roots at the quarter's rate per root, and 80 small leaves.
 
 An idle worker's estimate of the gap between requests was up to 1 s, and needed about 150 requests to fall below the window. A busy worker also passed on single requests, which halved both workers' batches.
-Now all workers share one `ArrivalRate`, and a worker that takes a request gets the next ones until its batch is full.
+In commit be326f18 all workers share one rate, and a worker that takes a request gets the next ones until its batch is full.
 
 Each run had new roots of 3 cores, and went from 550 requests/s to 1,000 for 4 s, back, to 1,200 for 4 s, back, and to 2,200 for 5 s. The runs alternated.
 
@@ -104,7 +104,10 @@ Each run had new roots of 3 cores, and went from 550 requests/s to 1,000 for 4 s
 | Incomplete in the two steps | 405, 641, 626 | 282, 12, 546 | 0 |
 | Complete per second at 2,200 | 850, 620, 830 | 780, 870, 610 | 1,100 |
 
-Those runs did not count a request that found a worker busy as a further arrival. That is kept now: without it, three overload simulations completed 1 to 9% less than they must. At the rates above the wait is at its limit either way.
+Those runs used a first form of that commit, which did not count a request that found a worker busy as a further arrival.
 
 **The guess explains only a part.** Batches grew by a fifth and the steps lost half as much, but the ranges overlap. The quarter's collapse at 333 requests/s per root did not recur in either build, both of which had
 [the warm-up with faults](rollout-stalls.md). What remains is one stall of about 300 ms at a new peak. It is unlikely to be TCP's: the one root that was read had 21 retransmission timeouts in all runs, 12 of them of connection attempts. The kernel's first touches of socket memory would fit, and were not measured.
+
+**It is reverted.** It saved 4% of the roots' machine CPU. But a worker with the root's rate waits in vain when the next requests go to another worker, and two overload simulations completed 395 and 264 requests where they
+need 400 and 270. Whole batches without the shared rate passed those two, but do nothing for an idle worker, and did not run on hosts.
