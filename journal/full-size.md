@@ -106,3 +106,13 @@ The limit is about 20 ms of machine CPU per request: the roofline's 18.8 on the 
 | The cause is probably [recompilation](rollout-stalls.md). | The next 14 rollouts, at half the rate, lost at most 281 requests per second, and a root then had 3 deoptimizations. Rate and repetition were not separated. |
 | Quiet seconds at 30,000/s still lose 0.05 to 1.5%. | The last 6 s lost 11 to 58 requests each. |
 | At 15,000/s, 0.13% are spread over the stages. | Leaves, the way to the client and late hedges each had over a quarter. |
+
+## Third cluster
+
+### Questions
+
+1. Do the stalls at rollouts remain, now that [roots](rollout-stalls.md) and leaves are prepared for them? Is a second run on the same processes better?
+2. Which rate passes, and what does the roofline reach on the same machines?
+3. What do several faults in one run cost?
+
+Roots saturated first in every transient on [the quarter](quarter-with-faults.md), so they get 4 cores, and leaves 5.

@@ -7,3 +7,56 @@
 1. Does 5,000 requests/s pass with 14 rollouts, and do roots still stall at their first rollouts?
 2. What does the power loss of a leaf, a root, a store leader and the active publisher cost? What does a zone that is cut off, or the registry during a rollback?
 3. What completes at twice the capacity, and does the cluster return unaided after every machine lost power?
+
+## Result
+
+Commit 2739ac7e on 548 cores in three zones: 121 pooled leaves, 27 roots and 9 store nodes of 3 cores, 5 publishers of 6, and 13 drivers, with 10 million posts. The hosts took 6 to 12% of the roots' and leaves' time.
+No score was wrong among 60 billion. One run each, in this order:
+
+| run | complete | p50 / p99, ms | what was late |
+| --- | ---: | ---: | --- |
+| The roofline | no result | | Our script ended its roots before they had reported. |
+| 5,000/s for 84 s from cold, 14 rollouts | **99.883%, failed** | 38 / 78 | 306 of 490 at the drivers, and 305 on two whose hosts at times took a third. No second lost over 105. |
+| 5,000/s for 115 s, the faults below | **98.4%, failed** | 34 / 123 | The zone |
+| 5,000/s for 50 s, 14 canaries and 14 rollbacks, the registry cut off | 99.995%, passed | 34 / 65 | |
+| Steps up to 20,000/s | **58.8%, failed** | 78 / 202 | See below. |
+| 2,000/s for 270 s, power loss of every machine | no report | | The cluster was given back while the drivers were checking alone. |
+
+The roots no longer stalled at their first rollouts. A root's process took 3.1 ms per request, a leaf's 219 µs per frame, and the machines 27.9 ms. Leaves were ready after 52, 120 and 128 s (half, 90%, last), and roots after 20, 56 and 57 s.
+
+### Faults
+
+The limit is 300 incomplete responses, or 0.1% of a minute. A machine restarted 3 s after its power loss. The store's directory was on a disk that keeps unsynced writes, so this does not test its fsync.
+
+| fault | incomplete until the next fault | the worst second's p99, ms |
+| --- | ---: | ---: |
+| None, 4 s | 28 | 101 |
+| Power loss of a leaf | 52 | 112 |
+| ... of a root | 22 | 99 |
+| ... of a store leader | 10 | 71 |
+| ... of the active publisher | 0 | 73 |
+| **A zone is cut off for 22 s** | **6,562** | 1,121 |
+| ... and returns | **2,259** | 219 |
+| The registry's members are cut off for 10 s, after 7 of 14 rollbacks | 6 | 86 |
+
+The zone cost 2.9% of a minute, at about half of the capacity. The oldest row was 23.7 s old. The other 7 rollback commands started once the registry had returned, and took 2 s.
+
+| when | incomplete | what the logs show |
+| --- | ---: | --- |
+| The first 3 s | 4,400 | All 18 remaining roots refused for a queue at their own threads. Their load had risen by half at once. |
+| After 10 s | 950 | Each root closed 120 silent connections. |
+| After 19 s | 1,200 | Not traced. The registrations of the zone's leaves had just expired. |
+| The return | 2,250 | Not traced. 676 results were `UNAVAILABLE`, which fits roots that got requests before they had reconnected. |
+
+After the power loss of every machine, the first publisher was ready in 111 s, all roots 55 s later, and all leaves 98 s later. The other four publishers shared its link with them: two were ready after 307 s, and two not by 330 s.
+
+### Steps and overload
+
+| offered per second | complete in the first second | complete per later second | median, ms |
+| ---: | ---: | ---: | ---: |
+| 9,000 | 3,849 | 6,557 to 8,879 | 49 to 76 |
+| 11,000 | 4,423 | 7,461 to 10,205 | 65 to 94 |
+| 20,000 | 4,207 | 6,061 to 8,319 | 103 to 115 |
+
+At twice the capacity, about 70% of it completed, and 23% of the overload's requests were neither answered nor refused in time. The roots admitted 11,000 per second at a median of 110 ms, because
+most of a saturated root's delay is outside its threads; see [admission](overload-goodput.md). Service was normal again 1 s after the overload. [Smaller batches](request-batches.md#a-step-of-the-load) explain only a part of the first seconds.
