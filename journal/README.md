@@ -129,6 +129,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 
 - [Starting, sizing and ending processes](process-start-up.md)
 - [All roots stalled at the first rollouts](rollout-stalls.md)
+- [A leaf's pauses during rollouts](leaf-rollout-pauses.md)
 - [Garbage collection pauses](collector-pauses.md)
 - [Memory growth](memory-growth.md)
 - [Memory limits](memory-limits.md)
