@@ -38,6 +38,9 @@ public final class AdmissionController {
     /** A request that would wait this share of its timeout for the root's threads fails anyway, so its refusal is never a loss. */
     private static final double OVERLOAD_SHARE = 0.75;
 
+    /** From this share on, the {@link SurgeWindow} limits the requests in progress. That alone refuses none below the capacity. */
+    private static final double SATURATION_SHARE = 0.4;
+
     /** The share of the timeout at which overload keeps the wait for the root's threads. It must hold a whole batch. */
     private static final double BACKLOG_SHARE = 0.25;
 
@@ -86,8 +89,7 @@ public final class AdmissionController {
     @GuardedBy("this")
     private int timeoutSampleCount;
 
-    @GuardedBy("this")
-    private double refusalShare;
+    private volatile double refusalShare;
 
     public AdmissionController(LongSupplier clock, MemoryBudget rowBudget) {
         this.clock = clock;
@@ -105,7 +107,7 @@ public final class AdmissionController {
     public synchronized @Nullable RequestPermit tryAdmit() {
         arrivalNanos = getNanoTime();
         boolean isAdmitted = hasCapacity();
-        refusalShare += SHARE_WEIGHT * ((isAdmitted ? 0 : 1) - refusalShare);
+        refusalShare = refusalShare + SHARE_WEIGHT * ((isAdmitted ? 0 : 1) - refusalShare);
         if (!isAdmitted && refusalShare > SIGNIFICANT_SHARE) {
             sheddingNanos = arrivalNanos;
         }
@@ -154,6 +156,10 @@ public final class AdmissionController {
     /** Returns about how many requests the root admits at a time. */
     public synchronized int getLimit() {
         return isOverloaded() ? Math.max(1, activeCount) : MAX_REQUEST_COUNT;
+    }
+
+    double getRefusalShare() {
+        return refusalShare;
     }
 
     boolean hasArrivalSince(long startNanos) {
@@ -235,7 +241,11 @@ public final class AdmissionController {
 
     private @Nullable String findBottleneck(long nowNanos) {
         double maxWaitShare = hasThreadOverload(nowNanos) ? BACKLOG_SHARE : OVERLOAD_SHARE;
-        if (threadBacklog.predictWaitNanos() > maxWaitShare * timeoutNanos) {
+        double waitNanos = threadBacklog.predictWaitNanos();
+        if (waitNanos > Math.min(SATURATION_SHARE, maxWaitShare) * timeoutNanos) {
+            surgeWindow.recordBacklog(nowNanos);
+        }
+        if (waitNanos > maxWaitShare * timeoutNanos) {
             threadRefusalNanos = nowNanos;
             return "the root's threads";
         }

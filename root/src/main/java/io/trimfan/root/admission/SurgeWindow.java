@@ -1,5 +1,6 @@
 package io.trimfan.root.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -11,7 +12,10 @@ import java.util.SequencedSet;
  *
  * <p>Any evidence of overload comes too late for a surge: at ten times the capacity, the requests of 12 ms take a whole deadline. So
  * they wait here, where they can be refused in time, for a slot in a window that grows while the latency is near its baseline. The
- * baseline rate needs no slot, so a pause or a slow machine delays no start. See journal/overload-goodput.md.
+ * baseline rate needs no slot, so a pause or a slow leaf delays no start.
+ *
+ * <p>The window also limits a root that is short of CPU time, at any rate. Most of its delay is then in the kernel and the sockets,
+ * where no {@link ThreadBacklog} counts it. See journal/overload-goodput.md.
  */
 public final class SurgeWindow {
     /** A surge has more than this multiple of the baseline rate. The other limits detect a smaller excess in time. */
@@ -20,7 +24,7 @@ public final class SurgeWindow {
     /** Keeps requests starting while slow ones hold every slot. */
     private static final double MIN_REQUESTS_PER_NANO = 50.0 / SECONDS.toNanos(1);
 
-    private static final double RATE_AVERAGING_NANOS = (double) SECONDS.toNanos(1);
+    private static final double RATE_AVERAGING_NANOS = (double) MILLISECONDS.toNanos(500);
     private static final int MAX_LATENCY_SAMPLE_COUNT = 32;
 
     /** The window of a root with few requests in progress, and so at the start of a surge. */
@@ -28,6 +32,9 @@ public final class SurgeWindow {
 
     /** The share of the timeout by which a surge may raise the latency. It must hold the wait for a batch. */
     private static final double DELAY_SHARE = 0.25;
+
+    /** Replaces a baseline latency that the root's own overload has raised, unless the latency has never been that short. */
+    private static final double SATURATED_BASE_SHARE = 0.3;
 
     /** The share of the latency's error that one window of responses corrects. */
     private static final double GAIN = 0.5;
@@ -37,12 +44,17 @@ public final class SurgeWindow {
 
     private final AdmissionController controller;
 
-    /** The newest starts first, because it has the most time left. */
     @GuardedBy("this")
     private final SequencedSet<Runnable> waitingStarts = new LinkedHashSet<>();
 
     private volatile boolean isQueueFull;
     private volatile long refusalNanos;
+    private volatile long backlogNanos;
+    private volatile boolean isRootSaturated;
+
+    /** When the window last did not limit the load. */
+    @GuardedBy("this")
+    private long inactiveNanos;
 
     @GuardedBy("this")
     private double size = IDLE_SIZE;
@@ -65,12 +77,17 @@ public final class SurgeWindow {
     private double baseLatencyNanos;
 
     @GuardedBy("this")
+    private double minBaseLatencyNanos;
+
+    @GuardedBy("this")
     private int latencySampleCount;
 
     SurgeWindow(AdmissionController controller, long nowNanos) {
         this.controller = controller;
         refusalNanos = nowNanos - AdmissionController.OVERLOAD_NANOS;
         updateNanos = refusalNanos;
+        backlogNanos = refusalNanos;
+        inactiveNanos = nowNanos;
     }
 
     /**
@@ -89,30 +106,49 @@ public final class SurgeWindow {
         startRequests();
         boolean wasWaiting = waitingStarts.remove(start);
         if (wasWaiting) {
-            isQueueFull = waitingStarts.size() > QUEUE_SHARE * size;
+            updateQueueState();
             refusalNanos = controller.getNanoTime();
             controller.recordRefusal(AdmissionController.SURGE_LIMIT_NAME, refusalNanos);
         }
         return wasWaiting;
     }
 
-    /** {@code latencyNanos} counts from the request's start. */
-    public synchronized void finishRequest(long latencyNanos) {
+    /** {@code latencyNanos} counts from the request's start at {@code startNanos}. */
+    public synchronized void finishRequest(long startNanos, long latencyNanos) {
+        long nowNanos = controller.getNanoTime();
+        boolean isActive = updateState(nowNanos);
         double timeoutNanos = controller.getTimeoutNanos();
         double sampleNanos = Math.min((double) latencyNanos, timeoutNanos);
         if (size < 1) {
-            // Closing the window has not lowered the latency, so that is the new baseline.
-            size = IDLE_SIZE;
-            latencySampleCount = 0;
+            reopenWindow(nowNanos);
         }
-        if (latencySampleCount == 0 || !isSurging(controller.getNanoTime())) {
+        if (latencySampleCount == 0 || !isActive) {
             latencySampleCount = Math.min(latencySampleCount + 1, MAX_LATENCY_SAMPLE_COUNT);
             baseLatencyNanos += (sampleNanos - baseLatencyNanos) / latencySampleCount;
+            minBaseLatencyNanos =
+                    latencySampleCount == 1 ? sampleNanos : Math.min(minBaseLatencyNanos, baseLatencyNanos);
         }
-        double error = Math.max(-1, 1 - sampleNanos / (baseLatencyNanos + DELAY_SHARE * timeoutNanos));
-        size = Math.clamp(size + GAIN * error, 0, Math.max(IDLE_SIZE, 2 * startedCount));
+        double baseNanos =
+                isRootSaturated ? Math.max(SATURATED_BASE_SHARE * timeoutNanos, minBaseLatencyNanos) : baseLatencyNanos;
+        double error = Math.max(-1, 1 - sampleNanos / (baseNanos + DELAY_SHARE * timeoutNanos));
+        // Only a request that the window has limited shows that the window is too large.
+        double minSize = startNanos - inactiveNanos > 0 ? 0 : Math.min(size, IDLE_SIZE);
+        size = Math.clamp(size + GAIN * error, minSize, Math.max(IDLE_SIZE, 2 * startedCount));
         startedCount--;
         startRequests();
+    }
+
+    /** Whether a surge is being refused, while the admitted requests are kept near the baseline latency. Takes no lock. */
+    public boolean isRefusingSurge() {
+        return !isRootSaturated && isRefusing(controller.getNanoTime());
+    }
+
+    /** Records a backlog at the root's own threads. Unless a surge explains it, the baseline is too much already. Takes no lock. */
+    void recordBacklog(long nowNanos) {
+        backlogNanos = nowNanos;
+        if (!isQueueFull && !isRefusing(nowNanos)) {
+            isRootSaturated = true;
+        }
     }
 
     /** Returns false, which counts as a refusal, if a new request would wait in vain. Takes no lock. */
@@ -129,27 +165,59 @@ public final class SurgeWindow {
         long nowNanos = controller.getNanoTime();
         double elapsedNanos = (double) (nowNanos - updateNanos);
         updateNanos = nowNanos;
-        boolean isSurging = isSurging(nowNanos);
-        baseRequestsPerNano *= isSurging ? 1 : Math.exp(-elapsedNanos / RATE_AVERAGING_NANOS);
-        double tokensPerNano = (isSurging ? 1 : SURGE_FACTOR) * Math.max(MIN_REQUESTS_PER_NANO, baseRequestsPerNano);
+        boolean isActive = updateState(nowNanos);
+        baseRequestsPerNano *= isActive ? 1 : Math.exp(-elapsedNanos / RATE_AVERAGING_NANOS);
+        double tokensPerNano = (isActive ? 1 : SURGE_FACTOR)
+                * Math.max(MIN_REQUESTS_PER_NANO, isRootSaturated ? 0 : baseRequestsPerNano);
         // The bucket holds what a pause of the root leaves unexpired.
         tokenCount = Math.min(
                 tokenCount + tokensPerNano * elapsedNanos,
                 1 + tokensPerNano * controller.getTimeoutNanos() / SURGE_FACTOR);
         while (!waitingStarts.isEmpty() && (tokenCount >= 1 || startedCount < size)) {
             tokenCount = Math.max(0, tokenCount - 1);
-            baseRequestsPerNano += isSurging ? 0 : 1 / RATE_AVERAGING_NANOS;
+            baseRequestsPerNano += isActive ? 0 : 1 / RATE_AVERAGING_NANOS;
             startedCount++;
-            waitingStarts.removeLast().run();
+            // Most of a long queue will be refused, so its newest request starts, which has the most time left.
+            Runnable start = waitingStarts.size() > size ? waitingStarts.removeLast() : waitingStarts.removeFirst();
+            start.run();
         }
-        isQueueFull = waitingStarts.size() > QUEUE_SHARE * size;
+        updateQueueState();
     }
 
-    private boolean isSurging(long nowNanos) {
-        return isQueueFull || isRefusing(nowNanos);
+    /** Returns whether the window is limiting the load. */
+    @GuardedBy("this")
+    private boolean updateState(long nowNanos) {
+        boolean isActive = isQueueFull || isRefusing(nowNanos) || hasBacklog(nowNanos);
+        if (!isActive) {
+            inactiveNanos = nowNanos;
+            isRootSaturated = false;
+        }
+        return isActive;
     }
 
     private boolean isRefusing(long nowNanos) {
         return nowNanos - refusalNanos < AdmissionController.OVERLOAD_NANOS;
+    }
+
+    private boolean hasBacklog(long nowNanos) {
+        return nowNanos - backlogNanos < AdmissionController.OVERLOAD_NANOS;
+    }
+
+    /** Closing the window has not lowered the latency. So either the baseline rate is too much, or that latency is the new baseline. */
+    @GuardedBy("this")
+    private void reopenWindow(long nowNanos) {
+        size = IDLE_SIZE;
+        if (hasBacklog(nowNanos) && !isRootSaturated) {
+            isRootSaturated = true;
+        } else {
+            latencySampleCount = 0;
+        }
+    }
+
+    /** The more requests are refused, the sooner a new one takes a free slot, and the fewer need to wait for it. */
+    @GuardedBy("this")
+    private void updateQueueState() {
+        double share = QUEUE_SHARE * Math.min(1, 2 * (1 - controller.getRefusalShare()));
+        isQueueFull = waitingStarts.size() > share * size;
     }
 }

@@ -32,6 +32,9 @@ final class ScoringRequest implements FanOut.Listener {
     /** The share of the timeout that is kept for encoding the response and for the network. */
     private static final int MARGIN_DIVISOR = 8;
 
+    /** On a saturated machine, timers and responses wait longer for their threads. */
+    private static final int SURGE_MARGIN_DIVISOR = 5;
+
     /** A request that a surge has kept from starting for this share of its time can still complete on another root. */
     private static final int WINDOW_WAIT_DIVISOR = 3;
 
@@ -69,8 +72,9 @@ final class ScoringRequest implements FanOut.Listener {
         this.query = query;
         this.permit = permit;
         timeoutNanos = query.timeout().toNanos();
-        responseDueNanos =
-                permit.getAdmissionNanos() + timeoutNanos - Math.min(timeoutNanos / MARGIN_DIVISOR, MAX_MARGIN_NANOS);
+        boolean isSurging = context.admission().getSurgeWindow().isRefusingSurge();
+        long marginNanos = timeoutNanos / (isSurging ? SURGE_MARGIN_DIVISOR : MARGIN_DIVISOR);
+        responseDueNanos = permit.getAdmissionNanos() + timeoutNanos - Math.min(marginNanos, MAX_MARGIN_NANOS);
         assignment = WorkerAssignment.assignWorker(
                 workers, permit.hasLargeRows(query, context.view().getCatalog()));
     }
@@ -82,7 +86,7 @@ final class ScoringRequest implements FanOut.Listener {
             long nowNanos = getNanoTime();
             // A request that ran out of time would have taken longer, however long it had waited for its slot.
             long latencyNanos = responseDueNanos - nowNanos > 0 ? nowNanos - windowEntryNanos : timeoutNanos;
-            context.admission().getSurgeWindow().finishRequest(latencyNanos);
+            context.admission().getSurgeWindow().finishRequest(windowEntryNanos, latencyNanos);
         }
     }
 

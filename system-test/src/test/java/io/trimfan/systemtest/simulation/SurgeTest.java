@@ -86,6 +86,19 @@ class SurgeTest {
         assertThat(outcome.completeCount).isEqualTo(outcome.sentCount);
     }
 
+    /** These loads are no surge. The leaves' delay leaves less time for the root's backlog. */
+    @ParameterizedTest
+    @CsvSource({"20, 440", "20, 600", "40, 600"})
+    void overloadedRootKeepsItsCapacityWithSlowLeaves(int delayMillis, int rate) {
+        limitCapacity(Bottleneck.ROOT);
+        cluster.leaves.values().forEach(leaf -> leaf.process().sendDelayMillis = delayMillis);
+        client.offerLoad(USUAL_RATE, 3);
+
+        Outcome overload = finishLoad(client.offerLoad(rate, 5));
+
+        assertThat(overload.completeCount).isGreaterThan(5 * CAPACITY * 9 / 10);
+    }
+
     @Test
     void surgeIsAdmittedIfItsLatencyHasAnotherCause() {
         client.offerLoad(50, 2);
