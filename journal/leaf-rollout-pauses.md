@@ -53,7 +53,7 @@ The first new run also had 526 such frames outside these windows, while its thre
 **Only a loop over a `MemorySegment` matters.** Outside C2 it is about 50 times slower, for the 100 ms until it is compiled again. The other 40 to 50 traps of a first canary are in Jackson, in streams and in
 methods that run once per frame, and cost nothing visible. `-XX:+LogCompilation` lists no untaken branch in a linear model's kernels, apart from other link functions.
 
-No test counts deoptimizations. `ResidentVersionsTest` and `RowTableTest` cover the prepared readers, and `BackgroundPriorityTest` the priority.
+No test counts deoptimizations. `ResidentVersionsTest` and `RowTableTest` cover the prepared readers, and `CompilerThreadsTest` the priority.
 
 ## What failed, and wrong guesses
 

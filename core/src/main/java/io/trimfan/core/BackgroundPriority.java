@@ -1,15 +1,9 @@
 package io.trimfan.core;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 
 /** Lets a thread's work give way to the process's other threads. On Linux, the JVM ignores {@link Thread#setPriority}. */
 public final class BackgroundPriority {
@@ -30,31 +24,8 @@ public final class BackgroundPriority {
         applyToThread(CURRENT_THREAD);
     }
 
-    /**
-     * Applies it to the JIT compilers. One that shares a core with a serving thread would otherwise take half of it, for as long as
-     * a compilation lasts. Only a compiler thread starts another.
-     */
-    public static void applyToCompilerThreads() {
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            threads.filter(BackgroundPriority::isCompilerThread)
-                    .forEach(thread ->
-                            applyToThread(Integer.parseInt(thread.getFileName().toString())));
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot list the threads in /proc/self/task", e);
-        }
-    }
-
-    static boolean isCompilerThread(Path thread) {
-        try {
-            // Linux truncates "C2 CompilerThread0" to 15 bytes.
-            return Files.readString(thread.resolve("comm"), ISO_8859_1).contains(" CompilerThre");
-        } catch (IOException _) {
-            // The thread has exited.
-            return false;
-        }
-    }
-
-    private static void applyToThread(int threadId) {
+    /** {@code threadId} is Linux's ID of a thread of this process. */
+    public static void applyToThread(int threadId) {
         setNiceOffset(threadId, NICE_INCREMENT);
     }
 

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -30,29 +29,8 @@ class BackgroundPriorityTest {
         assertThat(readNice()).isEqualTo(initialNice);
     }
 
-    @Test
-    void lowersTheCompilerThreadsButNotTheCaller() throws IOException {
-        int initialNice = readNice();
-        Path compilerThread;
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            // The first compiler thread never exits.
-            compilerThread = threads.filter(BackgroundPriority::isCompilerThread)
-                    .findFirst()
-                    .orElseThrow();
-        }
-
-        BackgroundPriority.applyToCompilerThreads();
-
-        assertThat(readNice(compilerThread)).isEqualTo(Math.min(MAX_NICE, initialNice + 5));
-        assertThat(readNice()).isEqualTo(initialNice);
-    }
-
     static int readNice() throws IOException {
-        return readNice(Path.of("/proc/thread-self"));
-    }
-
-    private static int readNice(Path thread) throws IOException {
-        String status = Files.readString(thread.resolve("stat"));
+        String status = Files.readString(Path.of("/proc/thread-self/stat"));
         return Integer.parseInt(Splitter.on(' ')
                 .splitToList(status.substring(status.lastIndexOf(')') + 2))
                 .get(16));

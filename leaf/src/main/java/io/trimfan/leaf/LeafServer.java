@@ -20,6 +20,7 @@ import io.trimfan.leaf.table.FixedTables;
 import io.trimfan.leaf.table.ResidentTables;
 import io.trimfan.leaf.table.StreamBudget;
 import io.trimfan.node.AdminServer;
+import io.trimfan.node.CompilerThreads;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.NodeOptions;
@@ -296,7 +297,7 @@ public final class LeafServer implements AutoCloseable {
             // Promotes the long-lived objects now, instead of in long young collections under traffic.
             collectGarbage();
             // From now on they mostly compile the importer of each new version, which is not urgent.
-            BackgroundPriority.applyToCompilerThreads();
+            CompilerThreads.lowerPriority();
         }
     }
 

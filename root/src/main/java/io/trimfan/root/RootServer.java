@@ -7,9 +7,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
-import io.trimfan.core.BackgroundPriority;
 import io.trimfan.core.TrimfanException;
 import io.trimfan.core.deployment.RootRecord;
+import io.trimfan.node.CompilerThreads;
 import io.trimfan.node.CongestionControl;
 import io.trimfan.node.Metrics;
 import io.trimfan.node.NodeOptions;
@@ -183,7 +183,7 @@ public final class RootServer implements AutoCloseable {
         // Promotes the long-lived objects now, instead of in a long first pause under traffic.
         System.gc();
         // All roots pass the compiler's thresholds together, with their first requests and with each new kind of event.
-        BackgroundPriority.applyToCompilerThreads();
+        CompilerThreads.lowerPriority();
         ApiServer server = ApiServer.start(
                 node.bindAddress(),
                 congestionControl,
