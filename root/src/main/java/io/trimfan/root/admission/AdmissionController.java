@@ -84,6 +84,9 @@ public final class AdmissionController {
     private volatile long threadRefusalNanos;
 
     @GuardedBy("this")
+    private final SocketBacklog socketBacklog;
+
+    @GuardedBy("this")
     private int activeCount;
 
     @GuardedBy("this")
@@ -95,6 +98,7 @@ public final class AdmissionController {
         this.clock = clock;
         rowMemory = new RowMemory(rowBudget);
         surgeWindow = new SurgeWindow(this, clock.getAsLong());
+        socketBacklog = new SocketBacklog(clock.getAsLong());
         linkBacklog = new LinkBacklog(clock.getAsLong());
         storeQueue = createMonitor("the store");
         arrivalNanos = clock.getAsLong();
@@ -112,6 +116,21 @@ public final class AdmissionController {
             sheddingNanos = arrivalNanos;
         }
         return isAdmitted ? new RequestPermit(this, threadBacklog, rowMemory) : null;
+    }
+
+    /** Returns false if a request that has waited {@code waitNanos} in its socket must be refused, to drain a standing queue there. */
+    public boolean allowsSocketWait(long waitNanos) {
+        if (waitNanos <= BACKLOG_SHARE * timeoutNanos) {
+            return true;
+        }
+        synchronized (this) {
+            long nowNanos = getNanoTime();
+            if (!socketBacklog.recordLongWait(nowNanos)) {
+                return true;
+            }
+            recordRefusal("the root's sockets", nowNanos);
+            return false;
+        }
     }
 
     /** Records which stages a request has stopped waiting for. */

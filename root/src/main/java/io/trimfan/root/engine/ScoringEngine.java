@@ -158,6 +158,15 @@ public final class ScoringEngine implements ScoringService {
     }
 
     @Override
+    public @Nullable Permit tryAdmit(long socketWaitNanos) {
+        if (context.admission().allowsSocketWait(socketWaitNanos)) {
+            return ScoringService.super.tryAdmit(socketWaitNanos);
+        }
+        context.metrics().recordRefusal();
+        return null;
+    }
+
+    @Override
     public CompletableFuture<ScoreResult> score(ScoreQuery query, Permit permit) {
         ScoringRequest request = new ScoringRequest(context, workers, query, (RequestPermit) permit);
         request.submit();

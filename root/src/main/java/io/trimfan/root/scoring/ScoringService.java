@@ -15,6 +15,15 @@ public interface ScoringService {
     @Nullable
     Permit tryAdmit();
 
+    /** Like {@link #tryAdmit()}, for a request that had waited {@code socketWaitNanos} before the root read it. */
+    default @Nullable Permit tryAdmit(long socketWaitNanos) {
+        Permit permit = tryAdmit();
+        if (permit != null) {
+            permit.recordSocketWait(socketWaitNanos);
+        }
+        return permit;
+    }
+
     /**
      * Scores {@code query} and takes ownership of {@code permit}. The future completes before the deadline, and fails
      * with a {@link io.trimfan.core.TrimfanException} if the query names an unknown partition or model, or exceeds a limit.

@@ -334,6 +334,21 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void onlyAStandingQueueInTheSocketsIsRefused() {
+        for (long elapsedNanos = 0; elapsedNanos < SocketBacklog.MIN_DURATION_NANOS; ) {
+            assertThat(controller.allowsSocketWait(TIMEOUT_NANOS / 2)).isTrue();
+            elapsedNanos += MILLISECONDS.toNanos(10);
+            nowNanos += MILLISECONDS.toNanos(10);
+        }
+        assertThat(controller.allowsSocketWait(TIMEOUT_NANOS / 2)).isFalse();
+        assertThat(controller.allowsSocketWait(TIMEOUT_NANOS / 8)).isTrue();
+
+        nowNanos += MILLISECONDS.toNanos(500);
+
+        assertThat(controller.allowsSocketWait(MILLISECONDS.toNanos(500))).isTrue();
+    }
+
+    @Test
     void shortBurstIsNotRefused() {
         assertThat(offerLoad(80_000, 1).refusedCount).isZero();
         assertThat(offerLoad(800, 2000).refusedCount).isZero();

@@ -74,12 +74,11 @@ public final class ScoreHandler {
             return ApiError.NOT_READY;
         }
         long sendDelayNanos = SendDelay.getDelayNanos(call.getChannel());
-        Permit permit = service.tryAdmit();
+        Permit permit = service.tryAdmit(SocketWait.getWaitNanos(call.getChannel()));
         if (permit == null) {
             DelayReporter.of(call.getChannel()).recordRefusal();
             return OVERLOADED;
         }
-        permit.recordSocketWait(SocketWait.getWaitNanos(call.getChannel()));
         return new Admission.Admitted(body -> scoreRequest(call, codec, body, permit, sendDelayNanos), permit::release);
     }
 
