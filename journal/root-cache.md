@@ -68,6 +68,8 @@ inlined. The same threads then used 3.3 cores.
 
 ## Entries without values
 
+Resident rows have since replaced the row reuse that needed these. An entry whose slab is gone now counts as absent, and the index keeps its share for small rows.
+
 A root needs only the revision of a row that its leaves hold, so the index is now apart from the slabs. An entry of 40 bytes
 has the ID, revision, time, shape and location, and outlives the values. The index takes a fifth of a table: 2 million
 candidates in 512 MB, beside 280,000 rows' values. Users have a table of their own, with an eighth of the memory.
