@@ -49,7 +49,7 @@ A run stepped from 100 over 150 to 200 requests/s, and had the 14 rollouts. Then
 | A leaf converted each registry change once per connection, in both directions. | 65 and 43 ms for 340 connections in a new JVM | `DesiredStateCodec` keeps the latest conversion: 21 and 12 ms. |
 | The first lagging leaf, rejection or overload discarded the request path. | `ReplicaSet.rankConnection`, `ResidencyPlan.planFrames`, `MessageCodec.decode` and `ScoringEngine.score`, among others. The warm-up's one fault in 1,000 frames never happened. | `WarmUpFault`, a call that expires, and refusals after the body |
 | The trap limits did not cover every trap. | Speculated types and nulls, exception handlers that had not run, and the branches inside a record's `equals` | Three more options. Admission and lock contention are not inlined. |
-| With lagging leaves, a request filtered its rows once per connection. | The workers took twice their usual time while all lagged, and the root refused requests. | Leaves that lag alike share one result. What remains is trimming and sending the changed rows. |
+| With lagging leaves, a request filtered its rows once per connection. | The workers took twice their usual time while all lagged, and the root refused requests. | Leaves that lag alike share one result: 353 to 464 ms per second over the lag's 4 s, against 466 to 515. What remains is trimming and sending the changed rows. |
 | A request ranked all 160 connections twice. | 0.2 ms | The plan ranks only if a replica lacks rows, and a batch's later members keep the first one's choice. |
 | A new signature had all others checked again. | About 11 ms on the workers for each, with its parsing and plans | Only the new one is checked, which should save 5 ms. That was not timed again. |
 | Maintenance rebuilt every replica's status. | 20 ms per second | The reader builds it: 12 ms. |
@@ -101,6 +101,6 @@ On a host, the kernel's share also follows the 750 kB that a request sends.
 | Open | Evidence |
 | --- | --- |
 | Which cause made the full size's seconds 36, 39, 51 and 55 | They match the switches of large models, so the announcements and [the leaves' own pauses](leaf-rollout-pauses.md) are likely. No recording covers them. |
-| A lag of all leaves still costs a root up to 80% more time on its workers. | The changed rows are the most requested, and travel inline to every leaf. |
+| A lag of all leaves still doubles the time of a root's workers in its worst second. | The changed rows are the most requested, and travel inline to every leaf. |
 | A root that has lost all its leaves answers with every partition missing, instead of refusing. | Its clients retry elsewhere only within their budget. |
 | The first request that names partitions, has several outputs or is logged discards compiled code once. | The warm-up has no such request. |
