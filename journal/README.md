@@ -15,6 +15,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [What the fixes after 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [The quarter on resident rows](quarter-on-resident-rows.md)
 - [The quarter with batches and relayed loads](quarter-with-batches.md)
+- [The quarter with zones, the pool and faults](quarter-with-faults.md)
 - [The full size](full-size.md)
 - [Inputs that nothing was tuned to](breadth.md)
 - [Figures from before resident rows](earlier-figures.md)
