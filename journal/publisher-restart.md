@@ -30,13 +30,15 @@ Three cases needed care:
 **If all roots restart too, the tables still load again.** At first such a table was replaced as a backlog, within its allowance, so that promise 4 needed no word about it. The independent check then saw a backlog of that size take over 2.5 minutes:
 plain frames pay for only 6.5% of their bytes, and a store that is sized for resident rows lets few of them through. An outage of minutes is worse than one load after the failure of every root and publisher, so that load now counts as part of the fault.
 
-The reduced `publisher-faults.json` (1.2 million posts, 8 leaves, 480 requests/s, all on 6 cores), one run each:
+The reduced `publisher-faults.json` (1.2 million posts, 8 leaves, 480 requests/s, all on 6 cores), with one run before and two after:
 
 | | Reloading | Recovering |
 | --- | ---: | ---: |
-| Complete outside the outage | 97.7% | 100% |
+| Complete outside the outage | 97.7% | 100%, 100% |
 | Tables loaded during the traffic | 3.3 GB | 0 |
 | The keys' transfer | | 1.3 s |
+
+The whole workload, with 4 million posts on 32 cores, then passed for the first time: 99.93%, against 99.68%. The keys took 4.8 s, and reading the store 21 s.
 
 ## The standbys' chain
 

@@ -67,6 +67,43 @@ Those are inferences from the costs; no search for the goodput ran in these stat
 With another order of simulated events, `OverloadTest`'s case of a slow store and a 500 ms deadline completed 153 requests in its second second, where it requires 168. That is admission, which resident rows did not change.
 The test keeps its original order.
 
+## Results against the targets
+
+No run had a wrong score. Each figure is one run, unless it lists several.
+
+| Setup | Meaning |
+| --- | --- |
+| Whole | The file in `workloads/`, unchanged, on an idle machine of 32 cores and 128 GiB. Commit 0b63af7f. |
+| Reduced | The same file with 4 models, 8 leaves, one root and 0.3 to 1.2 million posts, all on 6 cores of a busy machine. Rollouts and restarts run in 0.6 to 0.8 of their times. Commits 1fe0dfc8 to 12f135da. |
+| Hosts | [The quarter with faults](quarter-with-faults.md), with 10 million posts. Commit 2739ac7e, which precedes the [recovery of ordinals](publisher-restart.md) and the [change of a chain's publisher](table-distribution.md#a-slow-publisher). |
+
+| Case and target | Result | Verdict |
+| --- | --- | --- |
+| The slice: 0.005 store rows per candidate, 0.35 MB per request | 0.0026 and 0.27 MB, in the whole `simultaneous-rollouts` | Met |
+| All models promoted or rolled back at once: 99.9% in every 10 s | Whole: **failed**, see below. Its first promotion lost 205 responses, 2% of 10 s; the second promotion and second rollback lost none. Reduced, 480/s: 100%, and 94.7% in an earlier run on 2739ac7e, which lost 252 responses 6 to 8 s after a rollback, for no reason that was found. | Missed |
+| ... to versions that share no feature | Reduced, 480/s: passed with 99.985%. All 11 losses were in one second of the first canaries, so the worst 10 s had 99.77%. | Met for promotions and rollbacks, at that size |
+| ... converging in 60 s; a rollback in 30 s, also a second one and after a restart | Whole: 8.8 s; 1.4 s. Reduced, disjoint: 3.8 s; 3.4 s. | Met, but not for disjoint versions with 10 million posts |
+| Leaves or roots restart: no loss from cold state | Reduced, 480/s: none outside the only root's outage. Hosts: 52 and 22 for one leaf's and one root's power loss, and 2,259 when a zone that was cut off returned. | Met on one machine |
+| ... ready in 60 s with 10 million posts | Hosts: roots in 57 s; leaves in 52, 120 and 128 s (half, 90%, last) | **Missed** for leaves |
+| A canary with 30 added features serves in 30 s | Hosts: 19.4 s for the last of 14 | Met |
+| The active publisher is killed, paused or cut off: no loss, no reload | No reload. Hosts: no loss at a power loss. Reduced: none at a kill. Whole: none for a pause, an isolation or a delay, but 163 in the second after the kill. | Met on hosts, missed on one machine |
+| All publishers down for a minute: no stale row, and service returns unaided | Whole `publisher-faults`: passed, with 99.93% outside the outage and no row over 28.9 s old. No table loaded again. 92.4% were complete during the outage's 97 s. | Met |
+| 20,000 updates and 1,000 new posts per second: 99.9%, level memory | Reduced, 250/s, two publishers: 99.957%, and 99.845% with half of the warm-up. All losses were in the first 8 s, and no row was over 1.8 s old. Over 70 s the leaves stayed at 6.9 GB, and the publishers grew from 4.4 to 4.7 GB. | Met at that size. Not rerun on hosts, where it had failed. |
+| Half of the posts fit: 70% of the capacity | Reduced, steps of 200/s: complete up to 1,000 and 1,200/s, against 2,000/s, the last step, with all posts, where one lower step of each run had 99.87 and 99.5%. Serving CPU was 3.5 and 3.8 ms, against 2.5 and 2.2. | **Missed**: at most 60% |
+| Promise 4, by the kernel's counters | Reduced: 0.94 to 0.96 at one request per second, 0.44 to 0.63 with small requests, and 0.08 to 0.14 under a backfill. All were 100% complete. | Met |
+
+The rates are fixed ones, not 80% of a measured capacity. The kernel's counters miss the sockets that closed meanwhile: none, 2 and 5. The leaves' own worst ratios were 0.95, 0.63 and 0.14.
+
+| What stands in the way | Evidence |
+| --- | --- |
+| The whole `simultaneous-rollouts` probably does not fit 128 GiB. | From second 126, 26 s after a promotion and before the next step, every process stood still for 17 s, the driver too. The run was 87.8% complete, and rows were up to 28 s old. Memory was not recorded. Without rollouts the leaves, roots and publishers have 94 GB, and these rollouts load 11 GB more. |
+| All leaves of one machine meet an event together. | At the first promotion and the first kill, a root refused for a queue at its own threads. In a reduced run, a kill made each leaf deoptimize 5 to 16 times, mostly in Netty's reads and writes, and the root never. That this costs the responses is inferred. |
+| One table loads at about 100 MB/s on those hosts. | The largest has 5.7 GB, so it needs 57 s: too long for a start, and for a second rollback to a disjoint version. The leaves beyond 62 s all had one slow publisher. |
+| Rows outside the set are fetched and trimmed per request. | With half of the posts, the store read 0.088 rows per candidate in place of 0.002, and the root's CPU time doubled. Both runs also had rows of up to 4.4 s while the root was overloaded. |
+| Heavy updates need three standbys where links are the limit. | With fewer, the active publisher's link carries the standbys' streams and its own leaves'. See [heavy updates](heavy-updates.md). |
+
+Two more runs shared their cores with other work. A backfill beside a build was 74% complete, with rows of up to 14 s. A publisher's kill beside another benchmark lost nothing at the kill, but was 99.87% complete.
+
 ## Not built
 
-Leaves that load from each other, and a partial table for a rollback's target. The mirrors' last commit is 6331c605.
+A partial table for a rollback's target. The mirrors' last commit is 6331c605.
