@@ -77,3 +77,15 @@ Reading found three faults, each of which now has a test:
   recorded itself again. It now reads them every 10 s, and after each verification.
 - A node that switches by the source's mark waits until the target is active. If a second move had left that target stopped, the node waited forever. It now stops waiting once the registry records the move.
 - A `features copy` back to a moved store's address has that store's ID. Roots that were restarted on it followed the recorded move away from it, so `switch-store` found none ready. The route now omits a recorded copy.
+
+## Three edge cases
+
+The same reading left three cases open, which are now fixed.
+
+| Case | Fix | Rejected |
+| --- | --- | --- |
+| An `--abandon` that was suspended deleted a later move's record. | Each write of the record has a random revision, and a run writes it again once it has set its marks. The abandonment deletes only the revision that it read before it removed the marks, or else starts again. | The owner's ID in the record. A run is recorded before it has marks, so the abandonment could read the right owner and still miss them. |
+| An `--abandon` at the end of the verification left the target readable. | It takes the target from its owner, so the run's compare-and-set fails. The run can also no longer record a move that was forgotten. | Reading the source's marks once more only narrows the window. |
+| The source is lost just after the decision. | `--source-lost` activates a verified target. | Doing so automatically. The decision is only in the source, and a shard that is merely cut off would still serve its rows. A copy of the decision in the target leaves the same window before that copy. |
+
+`StoreAccessTest` and `OnlineMoveTest` cover them. The commands also ran once on real processes: with the source killed at the decision, a root's write got 503, and the next succeeded after `--source-lost`.
