@@ -116,6 +116,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [The registry records which feature store is the cluster's](store-identity.md)
 - [Leaving Valkey Cluster](leaving-valkey-cluster.md)
 - [Users' rows on disk](users-on-disk.md)
+- [The store's six operational targets](store-targets.md)
 
 ## Writing features
 

@@ -86,3 +86,33 @@ A renewal moves the entity's key in the expiry index, so each update writes thre
 **Visibility.** With three voters, the wide catalog and 10,000 records per second, one run of 60 samples had 1.06 s at the median and 4.1 s at most, which misses the aim of 3 s.
 That run started to sample after 70 s. Attempts with 45 s gave no usable figure for either version, and the lag showed why: on 2 cores, the cold JVMs took 2,000 to 2,500 records per second at first, fell 190,000 behind,
 and had not caught up after 100 s. Values then took up to 29 s. So the 4.1 s may be the end of such a backlog. This needs a run with a core for each process.
+
+## The apply thread
+
+A driver called `EntryApplier` with entries of 2,048 such updates, under async-profiler, which also sees RocksDB's frames. My guess was that the change rule dominated. It had a quarter, and the commit had 45%.
+
+| Share of the old thread's time | Cause | Change | Share left, of the old time |
+| --- | --- | --- | --- |
+| 26% the rule | Whole groups were repacked through maps. Streams and a synchronized output stream ran for each change. | Values are overwritten in a copy of the group. | 13% |
+| 9% the expiry index and the feed | They decoded the metadata four more times. | They scan it, as reads of rows with a TTL now do too. | 3% |
+| 12% sorting and copying the keys | `ByteBuffer` keys are hashed and compared by the byte. | `WriteKey` has the hash and two words. | 5% |
+| 13% the row cache | Each write appended a record. | One of the same size is overwritten. This gained nothing measurable, since the time is cache misses. | 14% |
+| 23% RocksDB's memtable | Three skip-list insertions | None | 23% |
+
+The last column is from one profile of each version. In three alternating runs of 2 million updates, an update took 14.5 to 18.0 µs before and 11.7 to 13.9 µs after. A hash of all keys and values was the same in all six.
+
+That gave 45,400 records/s in one run, with the thread still idle for 30% of the time: during each slice's round trip, and while the consumer encoded its next batch. So `ChangePacer` now keeps two slices of half the size in flight,
+and the consumer encodes before it waits. That run's successor had 53,900. The two were not measured apart. Larger slices would have been simpler, but would hold a shard longer when costly updates follow cheap ones.
+
+Three alternating runs, with a single member, the wide catalog and everything on 3 cores. The rate is from the first million of a backlog until 2.3 million.
+
+| Version | Records per second | The apply thread | The store node |
+| --- | --- | --- | --- |
+| Before | 34,400, 36,400, 38,000 | 19.5 to 21.5 µs | 27 to 31 µs |
+| After | 50,100, 54,300, 53,400 | 15.7 to 16.7 µs | 22 to 24 µs |
+
+After each backlog of the new version, a producer sent 40,000 and then 50,000 records per second for 20 s each, and a client timed one counter from its send until a score had it.
+The maxima were 2.2, 2.6 and 1.9 s at the first rate, and 4.4, 2.2 and 2.3 s at the second. The 4.4 s is from the run whose limit was 50,100 per second, so it had no capacity to spare.
+
+**What remains** is mostly the memory latency of the memtable and the row cache. Two of the three insertions move the expiry key. Leaving that key until it is due should save about a quarter, but changes what the stored index means,
+so it was not built. More shards divide the load.

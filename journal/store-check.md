@@ -177,3 +177,19 @@ check's first seconds and just after one root's restart, when their JVMs are col
 It does not explain every earlier failed read: K73 to K75 and the bug above each fail reads on idle cores. The run with seed 66 and one `RECOVERY` violation on a saturated machine were not repeated.
 
 `bin/check-store --seed 169048 --schedules 24`, which covers every kind of fault, passed on commit 51e944d3 on 4 reserved cores. `bin/check-upgrade` from 729a25e9 passed on commit 20b33617.
+
+## Whether a lack of CPU time explains the failed reads
+
+A move check and two upgrade checks had failed `READS_CONTINUE` on shared cores. Their last failures were 429s. In the move check, the first failure was a response after 1,004 ms, and the root logged a queue at its own threads.
+So this experiment changed only the competition. All runs used commit c9805b92 and 3 cores, which the check alone keeps 86% busy.
+
+| Options | Busy loops on the same cores, for 30 s | Slowest request | Result |
+| --- | ---: | ---: | --- |
+| `--schedules 5 --faults PAUSE_NODE` | 12, during the third schedule | 181 ms without them, 467 ms with them | Passed |
+| `--schedules 4 --faults PAUSE_NODE` | 48, during the third schedule | 111 ms without them, 1,203 ms with them | `READS_CONTINUE`, `WRITES_RESUME` and `TRUE_STATUS` in that schedule alone |
+
+The 405 failed requests began in the loops' first second, before the schedule's first fault, and ended before the loops did. They had the same signs: a response after 1,013 ms, then 429s, and that log line.
+Nothing was lost or stale. So contention suffices to cause these failures. That does not prove that it caused each earlier one.
+
+Without competition, `--schedules 10` passed on that commit with 78,093 acknowledged changes, 2.2 million scores and write stalls of at most 1.7 s. `--move-from replicated` passed on 49d981d7, which has the same store code.
+Two earlier attempts at the ten schedules failed `RECOVERY` through their set-up. One lacked libfaketime. In the other, the shell that had started the check exited while a node was paused, and that node ended with SIGHUP.
