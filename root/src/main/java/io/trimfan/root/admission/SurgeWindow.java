@@ -36,6 +36,9 @@ public final class SurgeWindow {
     /** Replaces a baseline latency that the root's own overload has raised, unless the latency has never been that short. */
     private static final double SATURATED_BASE_SHARE = 0.3;
 
+    /** A stall closes the window for a shorter time, and must not raise its target for the rest of the overload. */
+    private static final long MAX_CLOSED_NANOS = MILLISECONDS.toNanos(500);
+
     /** The share of the latency's error that one window of responses corrects. */
     private static final double GAIN = 0.5;
 
@@ -58,6 +61,10 @@ public final class SurgeWindow {
 
     @GuardedBy("this")
     private double size = IDLE_SIZE;
+
+    /** When the window last had a slot. */
+    @GuardedBy("this")
+    private long openNanos;
 
     @GuardedBy("this")
     private int startedCount;
@@ -119,7 +126,9 @@ public final class SurgeWindow {
         boolean isActive = updateState(nowNanos);
         double timeoutNanos = controller.getTimeoutNanos();
         double sampleNanos = Math.min((double) latencyNanos, timeoutNanos);
-        if (size < 1) {
+        if (size >= 1) {
+            openNanos = nowNanos;
+        } else if (nowNanos - openNanos >= MAX_CLOSED_NANOS) {
             reopenWindow(nowNanos);
         }
         if (latencySampleCount == 0 || !isActive) {

@@ -100,6 +100,20 @@ class SurgeTest {
     }
 
     @Test
+    void stallDuringASurgeDoesNotLiftTheLimit() {
+        limitCapacity(Bottleneck.STORE);
+        client.offerLoad(CAPACITY / 2, 3);
+        client.offerLoad(10 * CAPACITY, 1);
+
+        listPartitionLeaves().forEach(leaf -> leaf.pauseMillis(400));
+        client.offerLoad(10 * CAPACITY, 1);
+        Outcome outcome = finishLoad(client.offerLoad(10 * CAPACITY, 1));
+
+        assertThat(outcome.completeCount).isGreaterThan(CAPACITY * 9 / 10);
+        assertThat(outcome.completeCount + outcome.refusedCount).isEqualTo(outcome.sentCount);
+    }
+
+    @Test
     void surgeIsAdmittedIfItsLatencyHasAnotherCause() {
         client.offerLoad(50, 2);
         listPartitionLeaves().forEach(leaf -> leaf.pauseMillis(60_000));
