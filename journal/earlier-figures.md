@@ -253,3 +253,49 @@ CPU_LIST=0-7 bash target/grpc-baseline/run.sh trimmed-columns search 15         
 
 The root is its own driver, and prints one line of JSON. For two roots, start both together with the same list of rates, such as
 `100,150,200`, in place of `search`, and add their rates. The leaves' CPU time is reported only on one machine.
+
+## A shard's reads
+
+In commit bc27953 or earlier, a shard of `trimfan store` served 120,000 rows per second from three nodes of 4 cores, which were under half busy. In e6cff42 or earlier, a Valkey server served 98,000 rows and 5,000 writes
+per second with half a core. Each root's [change feed](../docs/features.md#the-change-feed) costs such a server 2 ms per second at 2,000 changes per second.
+
+## Faults on separate machines
+
+These runs used [smaller clusters](separate-machines.md#the-last-figures-with-row-caches). One on cluster A, with commit 980367b, had 640 requests per second for 174 s, with updates but no rollouts, and 16 faults in turn. A pause or partition lasted 4 s and a
+delay 8 s, and a machine that was killed or lost power was restarted after 2 s. **99.75% of 111,419 responses were complete,** which misses the floor of 99.9%.
+
+| Machine | Faults | Incomplete responses |
+| --- | --- | ---: |
+| Two leaves | Pause, two-way and one-way partition, 80 ms of delay, kill | 0 |
+| | Power loss | 218 in 2 s |
+| A store node | Pause, two-way and one-way partition, power loss | 0 |
+| All registry members | Power loss | 0 |
+| A root | Pause, two-way and one-way partition, power loss and restart | 18 |
+| | 40 ms of delay | 47 |
+
+The leaf's and the root's faults should have cost none, and [later ones](quarter-with-faults.md#faults) cost far less. The power loss doubled the load of one other machine,
+which probably saturated it. A leaf of that commit then answered most frames too late, and now drops only its excess load (`LeafLossTest`).
+The 65 responses of the root's faults were not traced, and the run has not been repeated.
+
+On cluster D, at 300 per second, one of the two roots was killed and restarted, and then three leaf machines lost power. All 17,883 responses were
+complete. The new root took 20% of the requests in its first second, and 40 to 52% from then on.
+
+Offered 1,600 requests per second for 15 s, cluster A completed 1,355 to 1,653 in each second.
+
+## The full topology
+
+`workloads/full-topology.json` ran on commit 4ea72b0 with 150 roots of 1 core each, and 800 leaves on 80 machines of 2 cores: 1,500 requests per second
+of about 20 candidates, a 120 ms deadline, and all 14 models in rollout. In each run all three registry members lost power, which cost no response.
+
+| Run | Complete | p99 | Slowest rollback | Incomplete responses |
+| --- | --- | ---: | ---: | --- |
+| First after the start | 99.84% of 89,681 | 75 ms | 0.24 s | Nine tenths fell in the 3 s of the processes' first canaries. |
+| Second | **99.996% of 90,208** | 57 ms | 0.15 s | |
+
+An idle cluster's CPU time per process in commit f5ec330 or earlier, from `/metrics` over 10 s, including the scrape:
+
+| Roots and leaves | Registry member | The same, per node | Leaf | Root |
+| ---: | ---: | ---: | ---: | ---: |
+| 84 | 8 ms/s | 0.09 ms/s | 2.9 ms/s | 59 ms/s with 8 workers |
+| 326 | 19 ms/s | 0.06 ms/s | 3.3 ms/s | 47 ms/s with 1 worker |
+| 946 | 31 ms/s | 0.03 ms/s | 4.5 ms/s | 30 ms/s with 1 worker |

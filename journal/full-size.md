@@ -116,3 +116,54 @@ The limit is about 20 ms of machine CPU per request: the roofline's 18.8 on the 
 3. What do several faults in one run cost?
 
 Roots saturated first in every transient on [the quarter](quarter-with-faults.md), so they get 4 cores, and leaves 5.
+
+### Result
+
+Commit c04ab258 on 2,047 cores: 150 roots of 4, 232 pooled leaves of 5, 18 store nodes of 4, 6 publishers of 6, and 56 drivers. The hosts took 8 to 10%, a little more than in the second cluster. **The target passed twice.**
+No score was wrong among 329 billion, and every canary scored and converged. These are all the runs, in their order:
+
+| run | complete | worst 10 s | p50 / p99, ms | requests per batch | root, ms | leaf per frame, µs | machine CPU, ms |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| **66 s at 30,000/s, the processes' first 14 rollouts** | **99.933%** | 99.85% | 34 / 74 | 4.0 | 3.01 | 177 | 21.0 |
+| The same again | **99.940%** | 99.78% | 34 / 75 | 4.0 | 2.86 | 175 | 20.9 |
+| The roofline for 10 s at 30,000/s | 96.9% in 100 ms | | 19 / over 1,000 | | 1.08 | 177 | 17.3 on roots and leaves |
+| 60 s at 24,000/s, [five power losses](../docs/capacity.md#faults), 14 canaries and rollbacks | 99.977% | 99.94% | 33 / 72 | 3.4 | 3.25 | 177 | 23.1 |
+| 60 s at 40,000/s, 14 rollouts | **99.09%, failed** | 96.6% | 37 / 114 | 4.5 | 2.52 | 167 | 18.6 |
+
+The runs had `--time-scale 0.55`, and the last 0.5. The roofline cannot leave a slow root, and three of its roots had over half of its late requests. It ran once, and not before the first run.
+
+**The first run's warm-up, which is not timed, lost 133,514 partition results to the deadline** in 15 s, against 5,417 in the whole second run. So new processes still cannot take the full rate at once.
+
+**The runs do not say which change did it.** The layout, the machines and the code all differ from the second cluster. The leaf's CPU time per frame fell from 312 µs, although no kernel changed and one machine showed no gain,
+so faster processors, larger batches and fewer stalls are the candidates. The losses at rollouts are gone, which fits [the compressed signatures](rollout-stalls.md): each change of version had sent 12 to 50 MB per leaf.
+
+### Where the time goes at 30,000/s
+
+The limit is about 20 ms of machine CPU per request: the roofline's 17.3 on these machines, and an estimated 2.4 for the client's exchange and the user's row. So the first run took **1.07 times the limit**.
+
+| phase, s | half | 90% | the last | why the last were last |
+| --- | ---: | ---: | ---: | --- |
+| Loading 10 million posts | | | 100 | One machine generates them. |
+| Publishers ready | 106 | 220 | 220 | Not traced. Three standbys finished together, which fits one slow machine in their chain. |
+| Leaves ready | 44 | 71 | 93 | Not traced. The largest table, 5.7 GB, needs 57 s at 100 MB/s. |
+| Roots ready, after the leaves | 26 | 34 | 39 | Not traced |
+| Rollouts converged | 9 | 11 | 17.5 | One leaf, which was also last in the second run |
+
+| machines | computing | sending | disk | taken by the host | idle |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Leaves | 16% | 18% | 0% | 10% | 56% |
+| Roots | 12% | 22% | 0% | 8% | 59% |
+| Publishers | 7% | 10% | 0% | 6% | 78% |
+| Store | 12% | 20% | 0% | 11% | 57% |
+
+| stage, ms | to the root | queue | fetch | batch and send | leaves | to the client | an earlier attempt |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Median | 0.7 | 0.2 | 3.5 | 9.8 | 11.7 | 4.4 | 0 |
+| Mean of the slowest 1% | 7 | 2 | 9 | 10 | 22 | 20 | 20 |
+
+### What stands in the way of more
+
+| finding | evidence |
+| --- | --- |
+| At 30,000/s, the drivers' machines cause most of the rest. | 896 of 1,335 incomplete requests were late on the way to the client, and 5 of 56 drivers had 901. The drivers whose hosts took under 10% completed 99.97%. |
+| At 40,000/s, single partitions stall during the rollouts. | One second, just after the first rollback and promotions, had 11,294 of the 21,808 losses. Two partitions were named most often. It was not traced. Leaves were 48% idle on average. |
