@@ -134,8 +134,8 @@ The runs had `--time-scale 0.55`, and the last 0.5. The roofline cannot leave a 
 
 **The first run's warm-up, which is not timed, lost 133,514 partition results to the deadline** in 15 s, against 5,417 in the whole second run. So new processes still cannot take the full rate at once.
 
-**The runs do not say which change did it.** The layout, the machines and the code all differ from the second cluster. The leaf's CPU time per frame fell from 312 µs, although no kernel changed and one machine showed no gain,
-so faster processors, larger batches and fewer stalls are the candidates. The losses at rollouts are gone, which fits [the compressed signatures](rollout-stalls.md): each change of version had sent 12 to 50 MB per leaf.
+**The runs do not say which change did it.** The layout, the machines and the code all differ from the second cluster. The leaf's CPU time per frame fell from 312 µs, although the changes showed no gain on one machine,
+so faster processors, larger batches and fewer stalls are the candidates. The losses at rollouts are gone, which fits [the compressed signatures](rollout-stalls.md): by count, each change of version had sent 12 to 50 MB per leaf.
 
 ### Where the time goes at 30,000/s
 

@@ -60,3 +60,7 @@ After the power loss of every machine, the first publisher was ready in 111 s, a
 
 At twice the capacity, about 70% of it completed, and 23% of the overload's requests were neither answered nor refused in time. The roots admitted 11,000 per second at a median of 110 ms, because
 most of a saturated root's delay is outside its threads; see [admission](overload-goodput.md). Service was normal again 1 s after the overload. [Smaller batches](request-batches.md#a-step-of-the-load) explain only a part of the first seconds.
+
+## Second cluster
+
+**Questions.** Admission, the warm-ups and the closing of silent connections have changed since. Does 5,000/s pass from cold now, and what do the zone and twice the capacity cost?
