@@ -61,6 +61,7 @@ of its time, and [docs/](../README.md#documentation) describes today's.
 - [Keeping the byte bound by construction](byte-bound.md)
 - [Admission by queueing delay](admission.md)
 - [Overload keeps its goodput](overload-goodput.md)
+- [A window for surges and saturated roots](surge-window.md)
 
 ## The root
 

@@ -92,3 +92,5 @@ A root that lost 40% of its time, beside one replica per partition that lost 60%
 | --- | --- | --- |
 | Neither answered nor refused in time | 3.5%, 4.9%, 3.9% | 4.0%, 1.9%, 3.7% |
 | Complete per second in the burst | 676, 505, 601 | 648, 874, 711 |
+
+[A window for surges](surge-window.md) followed, and has the later runs.

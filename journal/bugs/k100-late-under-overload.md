@@ -59,3 +59,7 @@ At most 41 of those were due to the driver's late sending. The margin was droppe
 ## With a bound on the backlog
 
 [The present admission](../overload-goodput.md) has no detection period for the root's threads, so a warm root's bursts pass the check. A root's first burst on one core still fails it.
+
+## With a window for surges
+
+[That window](../surge-window.md), a bound on the wait in the sockets and a higher priority for the API threads removed most late requests. That entry has the runs.

@@ -15,7 +15,7 @@ import java.util.SequencedSet;
  * baseline rate needs no slot, so a pause or a slow leaf delays no start.
  *
  * <p>The window also limits a root that is short of CPU time, at any rate. Most of its delay is then in the kernel and the sockets,
- * where no {@link ThreadBacklog} counts it. See journal/overload-goodput.md.
+ * where no {@link ThreadBacklog} counts it. See journal/surge-window.md.
  */
 public final class SurgeWindow {
     /** A surge has more than this multiple of the baseline rate. The other limits detect a smaller excess in time. */
