@@ -72,8 +72,10 @@ final class PoolFaults {
                     .filter(leaf -> leaf != movingLeaf)
                     .skip(context.random().nextInt(2))
                     .toList();
-            context.failNodes(context.drawElement(List.of(
-                    List.of(movingLeaf), List.of(movingLeaf), List.of(findController(context.cluster())), peers)));
+            List<NodeProcess> targets = context.drawElement(
+                    List.of(List.of(movingLeaf), List.of(findController(context.cluster())), peers));
+            // A spare has no peers, and the controller may be among the replicas that have already failed.
+            context.failNodes(context.cluster().getFailedNodes().containsAll(targets) ? List.of(movingLeaf) : targets);
         });
     }
 

@@ -39,7 +39,9 @@ final class RollbackFaults {
                 cluster.listNodes(Role.LEAF),
                 cluster.listNodes(Role.ROOT),
                 leavesAndRoots.subList(0, leavesAndRoots.size() - 1)));
-        Request.MODELS.forEach(model -> context.rollouts().startCanary(model, context.random()));
+        // Roots would otherwise hide a leaf that misses the rollback, by using its partition's other replica.
+        Request.MODELS.forEach(context.rollouts()::endCanary);
+        context.rollouts().startWideCanaries();
         context.cutLinks(nodes, cluster.listNodes(Role.REGISTRY), () -> {
             Request.MODELS.forEach(context.rollouts()::endCanary);
             sleepFor(LONG_OUTAGE);
