@@ -20,7 +20,7 @@ No score was wrong among 60 billion. One run each, in this order:
 | 5,000/s for 115 s, the faults below | **98.4%, failed** | 34 / 123 | The zone |
 | 5,000/s for 50 s, 14 canaries and 14 rollbacks, the registry cut off | 99.995%, passed | 34 / 65 | |
 | Steps up to 20,000/s | **58.8%, failed** | 78 / 202 | See below. |
-| 2,000/s for 270 s, power loss of every machine | no report | | The cluster was given back while the drivers were checking alone. |
+| 2,000/s for 270 s, power loss of every machine | no report | | The cluster was shut down while the drivers were checking alone. |
 
 The roots no longer stalled at their first rollouts. A root's process took 3.1 ms per request, a leaf's 219 µs per frame, and the machines 27.9 ms. Leaves were ready after 52, 120 and 128 s (half, 90%, last), and roots after 20, 56 and 57 s.
 
