@@ -114,5 +114,7 @@ Three alternating runs, with a single member, the wide catalog and everything on
 After each backlog of the new version, a producer sent 40,000 and then 50,000 records per second for 20 s each, and a client timed one counter from its send until a score had it.
 The maxima were 2.2, 2.6 and 1.9 s at the first rate, and 4.4, 2.2 and 2.3 s at the second. The 4.4 s is from the run whose limit was 50,100 per second, so it had no capacity to spare.
 
+One run with three voters on an idle machine of 32 cores had 64,900 records/s, at 13.9 µs on the apply thread. At 50,000 per second for 30 s, 15 samples took 2.0 s at the median and 2.95 s at most.
+
 **What remains** is mostly the memory latency of the memtable and the row cache. Two of the three insertions move the expiry key. Leaving that key until it is due should save about a quarter, but changes what the stored index means,
 so it was not built. More shards divide the load.

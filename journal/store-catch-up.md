@@ -74,3 +74,7 @@ One run each of `store.StoreMeasurement`'s load of 3 million rows of 1.2 kB. Thr
 | Published by the scheduler | None | 550, 550 and 794 MB | 105 s | Current |
 
 The load of 10 million was not repeated. A leader still keeps its log for a member that is behind, up to the limits above.
+
+## Three voters on 32 cores
+
+A first attempt on commit 49d981d7 gave no figure. It reached its script's limit of 330 s, which included the load of 5 GB in calls of 250 rows, and it printed no progress.
