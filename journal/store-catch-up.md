@@ -77,4 +77,6 @@ The load of 10 million was not repeated. A leader still keeps its log for a memb
 
 ## Three voters on 32 cores
 
-A first attempt on commit 49d981d7 gave no figure. It reached its script's limit of 330 s, which included the load of 5 GB in calls of 250 rows, and it printed no progress.
+An attempt on commit 49d981d7 gave no figure. It reached its script's limit of 330 s, which included the load of 5 GB in calls of 250 rows, and it printed no progress.
+So it does not show whether the load or the catch-up was slow. The script allowed the catch-up 190 s, which leaves under 140 s for the load, and on 3 cores it had loaded 600 MB in 28 s.
+In that smaller run, an emptied voter caught up in 18 s with one snapshot, at 5,000 rows/s. **20,000 writes/s on 5 GB is still not shown.**

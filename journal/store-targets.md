@@ -4,7 +4,7 @@ Trials as an operator found six things that stopped a production deployment. Thi
 
 | Item | Target | Measured | Verdict, and what stands in the way |
 | --- | --- | --- | --- |
-| [Catch-up](store-catch-up.md) | One snapshot on a shard of 5 GB at 20,000 writes/s, with bounded disk space | One snapshot at 16,500 writes/s, and 333 s. The leader grew from 7.0 to 15.1 GB. | **The rate is not shown.** Two nodes, the root and the client shared 3 cores: the run had 18,400/s until the second node began to apply entries, and 15,200 afterwards. |
+| [Catch-up](store-catch-up.md) | One snapshot on a shard of 5 GB at 20,000 writes/s, with bounded disk space | One snapshot at 16,500 writes/s, and 333 s. The leader grew from 7.0 to 15.1 GB. | **The rate is not shown.** Two nodes, the root and the client shared 3 cores: the run had 18,400/s until the second node began to apply entries, and 15,200 afterwards. A run on 32 cores reached its time limit without a figure. |
 | [Zones](../docs/store-operations.md#zones) | A shard's voters are in different zones, and reads prefer the local one | In the store check's `LOSE_ZONE`, no read failed, and writes stalled for 1.7 and 2.6 s in two runs. `ZoneTest` covers the placement and the preference. | Met |
 | [A clean restart beside a lost voter](store-clean-restart.md) | The shard continues, and an old or empty disk never votes early | 20,000 simulated schedules, `CleanRestartTest`, and the store check's `RESTART_BESIDE_LOST_VOTER` | Met. A crash still waits for both other voters. |
 | [Online move](online-move.md) | Writes pause for at most 2 s, scoring does not, and nothing is lost at any kill | Gaps in the writes of 0.3 to 0.5 s without a fault, and at most 1.8 s with kills. No loss in five runs of the check, with three kinds of source. | Met at the check's deadline of 1 s. No move has run on separate machines, or under a deadline of 120 ms. |
