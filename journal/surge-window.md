@@ -25,18 +25,20 @@ partition, so it applies only with other evidence: three times the recent rate, 
 
 ## Results
 
-`bin/trimfan bench run workloads/overload.json --row-reuse on` on 32 cores. The builds did not alternate, and include other changes. **These runs failed the limit of 100,** and no other check.
+`bin/trimfan bench run workloads/overload.json --row-reuse on` on 32 cores. The builds did not alternate, and include other changes. **Only the last run passed.** The others failed the limit of 100, and no other check.
 
 | build | late, of 100,891 | complete per second in the burst | the machine's wait for its host, CPU s |
 | --- | --- | --- | --- |
 | 49d981d7 | 3,135 | 775 | 9 |
 | The window, and the API threads' priority | 207, 188, 208 | 973, 1,032, 996 | 31, 2, 24 |
 | ... fewer waiting requests, a margin of a fifth in a surge, a saturated root's target of 66 ms for 60, and `SocketBacklog` | 453, 1,570, 248 | 790, 562, 1,042 | 108, 249, 4 |
+| ... and the target kept through a stall | **85** | 661 | 139 |
 
-In the last six the median was about 60 ms in the burst's first second, and then rose to 70 ms, or to 100 ms in the worst run. The probable cause is that a stall closed the window, which then raised its target for good.
-The window must now stay closed for 500 ms first. `SurgeTest.stallDuringASurgeDoesNotLiftTheLimit` fails without that. The workload was not run with that change.
+In the middle six runs the median was about 60 ms in the burst's first second, and then rose to 70 ms, or to 100 ms in the worst run. The probable cause is that a stall closed the window, which then raised its target for good.
+The window must now stay closed for 500 ms first. `SurgeTest.stallDuringASurgeDoesNotLiftTheLimit` fails without that.
+The median then stayed near 55 ms. That is one run, on a busy host, and **it probably costs throughput:** 661 per second is less than the 790 of a similar host before, and two thirds of a quiet host's 1,000. So 90% of the capacity is not shown.
 
-What stands in the way is the tail on a saturated machine. The workers waited for a core 3.5 times as long as they ran, so their timers fire late, and the 99th percentile of the answers is 1.7 times their median.
+What keeps the target from being higher is the tail on a saturated machine. The workers waited for a core 3.5 times as long as they ran, so their timers fire late, and the 99th percentile of the answers is 1.7 times their median.
 The next step is a timer on the API thread, which has the priority, that refuses a request before its deadline rather than after it.
 
 Each change alone, on 4 cores of a busy machine that 24 processes shared. The bursts are from 60 to 1,500 requests/s, on the same roots, whose compilers were still busy:
