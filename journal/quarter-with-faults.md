@@ -64,3 +64,22 @@ most of a saturated root's delay is outside its threads; see [admission](overloa
 ## Second cluster
 
 **Questions.** Admission, the warm-ups and the closing of silent connections have changed since. Does 5,000/s pass from cold now, and what do the zone and twice the capacity cost?
+
+Commit 24df73f3 on the same layout. The hosts took 6 to 7% of the roots' and leaves' time. No score was wrong among 29 billion. There were two runs, and no roofline.
+
+**5,000/s for 72 s with 14 rollouts passed from cold:** 99.971% complete, a p50 of 33 ms and a p99 of 66. A root's process took 2.9 ms, a leaf's 215 µs per frame, and the machines 26.7 ms.
+Publishers were ready within 106 s, roots within 27, and leaves after 39, 51 and 66 s (half, 90%, last).
+
+The second run **failed**, with 76% complete in all:
+
+| event | first cluster | second cluster | limit |
+| --- | ---: | ---: | ---: |
+| A zone is cut off for 22 s: incomplete | 6,562 | 2,767 | |
+| ... and returns | 2,259 | 1,455 | |
+| ... both, of a minute's responses | 2.9% | 1.4% | 0.1% |
+| The step from 5,000 to 9,000/s: incomplete in its first second, and in each later one | 5,249; 97 to 2,389 | 2,426; 1 to 45 | |
+| 20,000/s: complete per second after the first | 6,061 to 8,319 | 7,576 to 8,477 | 9,200 |
+| ... neither answered nor refused in time | 23% | 14% | 0.1% |
+
+The capacity of 10,200 is the first cluster's best second. The zone's losses come in bursts: 1,860 in the first 4 s, 633 after 6 s, 197 after 10 s, and nearly all of the return's in 2 s.
+The first burst is a step of the remaining roots' load by half. The one after 6 s was not traced.
