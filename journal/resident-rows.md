@@ -84,7 +84,7 @@ No run had a wrong score. Each figure is one run, unless it lists several.
 | ... to versions that share no feature | Reduced, 480/s: passed with 99.985%. All 11 losses were in one second of the first canaries, so the worst 10 s had 99.77%. | Met for promotions and rollbacks, at that size |
 | ... converging in 60 s; a rollback in 30 s, also a second one and after a restart | Whole: 8.8 s; 1.4 s. Reduced, disjoint: 3.8 s; 3.4 s. | Met, but not for disjoint versions with 10 million posts |
 | Leaves or roots restart: no loss from cold state | Reduced, 480/s: none outside the only root's outage. Hosts: 52 and 22 for one leaf's and one root's power loss, and 2,259 when a zone that was cut off returned. | Met on one machine |
-| ... ready in 60 s with 10 million posts | Hosts: roots in 57 s; leaves in 52, 120 and 128 s (half, 90%, last) | **Missed** for leaves |
+| ... ready in 60 s with 10 million posts | Hosts: roots in 57 s; leaves in 52, 120 and 128 s (half, 90%, last). With those two changes: roots in 27 s and leaves in 39, 51 and 66 s on [the second quarter](quarter-with-faults.md#second-cluster), and 39 s and 44, 71 and 93 s at [full size](full-size.md#third-cluster). | **Missed** for the last leaves |
 | A canary with 30 added features serves in 30 s | Hosts: 19.4 s for the last of 14 | Met |
 | The active publisher is killed, paused or cut off: no loss, no reload | No reload. Hosts: no loss at a power loss. Reduced: none at a kill. Whole: none for a pause, an isolation or a delay, but 163 in the second after the kill. | Met on hosts, missed on one machine |
 | All publishers down for a minute: no stale row, and service returns unaided | Whole `publisher-faults`: passed, with 99.93% outside the outage and no row over 28.9 s old. No table loaded again. 92.4% were complete during the outage's 97 s. | Met |
