@@ -215,3 +215,118 @@ Three changes to `ValkeyReplicasTest` were reviewed, and the last two also mutat
 The change to `ReuseBudget` was reviewed by reading, and keeps promise 4. A failed reuse transfer and its plain frame together change the
 balance by at most 1.02 times the required bytes minus the sent bytes, and the cap is arithmetically the same as before. Two gaps
 predate it: concurrent trials reserve no balance, and a cache query is not charged if its attempt is abandoned before the answer.
+
+## Release 0.3.0
+
+The fixed scenario cut no link, and had no pool, zone, overload or gRPC call. It allowed every row 30 s, audited no write, and spread its 0.1% over the whole run.
+`--schedules` adds those, and applies the limits to each schedule. Its oracle still shares no code with the servers.
+
+| Promise | Stated in | Reported as |
+| --- | --- | --- |
+| A score is exact for the named version and revisions, and comes from a leaf of its partition. | guarantees.md, 1 | `EXACT_SCORES` |
+| No absent feature is scored, and each reason is true. | guarantees.md, 2 | `NO_ABSENT_FEATURE` |
+| Every partition and candidate is answered or listed in time. Overload is refused with 429. | guarantees.md, 3 | `NO_SILENT_PARTIAL`, `DEADLINE` |
+| A leaf gets at most 1.1 times its required bytes. Publishers' faults reload no table. | guarantees.md, 4; publisher.md | `BYTE_BOUND` |
+| A rollback takes at most 30 s, also through a relay. Each leaf and user gets the selected version. | guarantees.md, 5; rollouts.md | `ROLLOUT_AND_ROLLBACK` |
+| A change is used at once by its root, and by others after 2 s, or 30 s with a fault. An absence lasts 1 s. | features.md | `FRESH_ROWS`, `PROMPT_CHANGES` |
+| No acknowledged write or deployment change is lost. | store.md, registry.md | `NO_LOSS`, `DURABLE_REGISTRY` |
+| The loss of a replica, a store node, a zone, the publishers or the registry, and a move, cost no response. The Java client hides a root. | guarantees.md, pool.md, api.md | `AVAILABILITY` |
+| The pool replaces a leaf. One publisher becomes active, and frames become resident, unaided. | pool.md, publisher.md | `RECOVERY` |
+
+Not covered: tree and ONNX models, TLS, TTLs and updates, several store shards, shadows, the Python client, and rates above 100 requests per second outside the overload.
+A power loss here keeps unsynced writes; `bin/check-store` has the disk faults.
+
+### It can fail
+
+`HistoryCheckTest` tests both sides of the limits and excuses, and each final run detected all 8 mutations of its own record. One build had six bugs:
+
+| Bug | Result |
+| --- | --- |
+| A leaf ignores the rows' digest | 141 wrong scores after all publishers restarted |
+| The index is used for 60 s without a proof | 4,002 stale rows |
+| A leaf ignores relayed deployments, and roots allow a withdrawn version 90 s | **Missed at first**, because roots used the other replica. With the canary on every leaf: 3,057 violations. |
+| Cached rows are refreshed after 2.5 s; the pool waits 1,500 s for a restart | No effect: no row was over 1.8 s old, and spares replaced the leaves. |
+
+The fixed scenario's new limit on streamed rows measured 6,879 extra rows at 2739ac7e, which reloads its tables, and 57 at 850c7489. The limit is 1,500.
+
+### The final runs
+
+All are of 850c7489, at 100 requests per second on a shared host, once each. No score was wrong, no response silently partial, no row too old and no write lost.
+**Both runs of schedules failed,** in 3 of 32 schedules. "Late" and "Incomplete" leave out what an outage excuses.
+
+The fixed scenario passed with seed 7 at 120 ms on 6 cores: 5.6 million scores, and of 21,963 requests to running roots 11 late and none incomplete.
+`bin/check-upgrade --shards 1` from 6331c605 passed on 6 cores.
+
+At 250 ms on 5 cores, with 50,000 extra rows:
+
+| Schedule and seed | Nodes failed by | Requests | Scores, millions | To running roots | Late | Incomplete | Oldest row, s | Violations |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| `ACTIVE_PUBLISHER-401` | power loss | 5,749 | 1.5 | 5,749 | 0 | 0 | 2.6 | None |
+| `ALL_PUBLISHERS-402` | short pauses | 2,815 | 0.7 | 2,815 | 0 | 0 | 1.6 | None |
+| `FAULT_IN_PUBLISHER_START-403` | SIGKILL, pause | 5,989 | 0.7 | 1,262 | 0 | 0 | 1.0 | None |
+| `PUBLISHER_WITHOUT_STORE-404` | links cut | 4,984 | 1.3 | 4,984 | 0 | 0 | 28.6 | None |
+| `PUBLISHER_SPLIT-405` | links cut | 3,065 | 0.7 | 3,065 | 0 | 0 | 1.5 | None |
+| `REPLACEMENT-406` | cut off | 3,913 | 0.9 | 3,913 | 0 | 0 | 1.7 | None |
+| `REPLACEMENT-407` | pause | 3,913 | 0.9 | 3,913 | 0 | 0 | 1.7 | None |
+| `FAULT_IN_MOVE-408` | power loss | 8,088 | 1.8 | 8,088 | 0 | 251 | 1.6 | `AVAILABILITY` |
+| `CANARY_IN_MOVE-409` | power loss, pause | 8,022 | 1.8 | 8,022 | 0 | 0 | 1.7 | None |
+| `ZONE-410` | pause | 3,311 | 0.7 | 2,935 | 0 | 0 | 13.4 | None |
+| `REGISTRY_IN_ROLLBACK-411` | pause | 6,215 | 1.4 | 6,215 | 0 | 0 | 1.7 | None |
+| `ROLLBACK_WITHOUT_REGISTRY-412` | links cut | 6,013 | 1.4 | 6,013 | 0 | 0 | 1.6 | None |
+| `EVERYTHING-413` | SIGTERM | 11,660 | 0.4 | 1,727 | 0 | 0 | 1.6 | None |
+| `FAULT_IN_BACKFILL-414` | pause | 3,461 | 0.9 | 3,461 | 0 | 0 | 3.1 | None |
+| `COMBINATION-415` | links cut, power loss | 5,563 | 1.3 | 5,563 | 0 | 0 | 28.5 | None |
+| `FAULT_IN_MOVE-416` | power loss, pause | 6,370 | 1.7 | 6,370 | 0 | 0 | 1.7 | None |
+| `ROOT_WITHOUT_STREAM-417` | links cut | 5,043 | 1.2 | 5,043 | 0 | 0 | 28.7 | None |
+| `LEAF_WITHOUT_STREAM-418` | links cut | 5,027 | 1.1 | 5,027 | 0 | 0 | 1.6 | None |
+| `COMBINATION-419` | SIGTERM, links cut | 7,914 | 1.6 | 7,914 | 0 | 0 | 19.9 | None |
+| `audit` |  | 600 | 0.0 | 600 | 0 | 0 | 0.0 | None |
+
+At 120 ms on 7 cores:
+
+| Schedule and seed | Nodes failed by | Requests | Scores, millions | To running roots | Late | Incomplete | Oldest row, s | Violations |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| `LEAF-501` | SIGKILL | 4,022 | 1.1 | 4,022 | 0 | 0 | 1.6 | None |
+| `ROOT-502` | pause | 1,850 | 0.4 | 1,719 | 0 | 0 | 3.0 | None |
+| `STORE_LEADER-503` | power loss | 6,410 | 1.5 | 6,410 | 0 | 0 | 1.8 | None |
+| `ZONE-504` | pause | 3,567 | 0.8 | 3,192 | 0 | 0 | 13.6 | None |
+| `OVERLOAD-505` |  | 3,555 | 2.4 | 1,300 | 0 | 0 | 1.7 | `DEADLINE` |
+| `PARTITION-506` | SIGKILL | 4,715 | 1.0 | 4,715 | 0 | 0 | 1.7 | None |
+| `REGISTRY_LEADER-507` | cut off | 3,311 | 0.7 | 3,311 | 0 | 0 | 1.6 | None |
+| `STORE-508` | SIGKILL | 2,406 | 0.6 | 2,406 | 0 | 0 | 9.2 | None |
+| `COMBINATION-509` | cut off, SIGKILL, links cut | 8,114 | 1.8 | 7,184 | 0 | 298 | 28.7 | `ROLLOUT_AND_ROLLBACK`, `AVAILABILITY` |
+| `STEADY_STATE-510` |  | 8,126 | 1.8 | 8,126 | 0 | 0 | 1.8 | None |
+| `ZONE-511` | SIGKILL | 6,708 | 1.2 | 5,363 | 0 | 0 | 1.6 | None |
+| `ALL_PUBLISHERS-512` | cut off | 5,429 | 1.2 | 5,429 | 0 | 0 | 28.8 | None |
+| `ACTIVE_PUBLISHER-513` | pause | 2,974 | 0.7 | 2,974 | 0 | 0 | 3.2 | None |
+| `audit` |  | 600 | 0.0 | 600 | 0 | 0 | 0.0 | None |
+
+| Failure | What happened | Judgement |
+| --- | --- | --- |
+| 408 | A partition's two other leaves lost power just as the third began to move. It left 1.4 s later, and the partition was listed as missing for 17 s, in 1,509 responses. | A fault of the pool, whose controller learns of a crash after 10 s. It is a known issue. |
+| 505 | Of 6,000 HTTP requests of 3,000 candidates to a root on one core, 11 got scores late, 7 of them in the first second. The limit is 6. | A miss of promise 3 under overload. |
+| 509, versions | A zone was cut off when a canary by user started and was promoted. For 12 s after its return, its leaf still served the earlier stable version, which 17 results had over 30 s after the canary's start. | The version was named, and not withdrawn. The docs bound only rollbacks, and the check every change. Why the leaf was that slow is not known. |
+| 509, availability | A partition's only live leaf was in the zone that was cut off, whose root had no store. The Java client returned that root's 298 responses with `FETCH_FAILED`. | No root could answer completely, so the check lacks an excuse. It was left strict. |
+
+### Earlier runs
+
+All failed. None had a wrong score, a stale row, or a late or incomplete response outside an outage or overload. All but the first were stopped before their audit.
+
+| Commit | First seed | Schedules | Scores, millions | Failures |
+| --- | ---: | ---: | ---: | --- |
+| 2739ac7e | 1 | 22 | 23.1 | A canary by user was withdrawn for 3 responses when the publishers returned, which 70977857 fixed. 216 `NO_ABSENT_FEATURE`, which were the check's error. |
+| 50eac3be | 101 | 5 | 10.9 | `RECOVERY` in two schedules. 254 late answers in the overload. |
+| c06eb49d | 101 | 3 | 6.5 | `RECOVERY` in one. 295 and 234 late answers in two overloads, whose refusals took 295 ms at the median, of a deadline of 250. |
+| 0b63af7f | 201 | 15 | 16.6 | 364 late answers in the overload. |
+| 3fc0ba1c | 301 | 9 | 13.5 | After c619d15f, 97 late answers in one overload, and 2 in another. This run had a partial resident set. |
+
+Two things in the check changed after a failure:
+
+- It took `FETCH_FAILED` beside a row's revision for a false reason. features.md allows that for a group that the root has skipped. Such a response now counts as a failed fetch, which only an outage of the store excuses.
+- It loaded 53,000 rows while the leaves were idle, which operations.md advises against. After 2.5 minutes of traffic, four of six leaves had not used one resident row. That known issue caused the `RECOVERY` failures
+  of c06eb49d, and probably those of 50eac3be. The leaves now start after the load. A restart of all publishers and roots took the same slow path, until 12f135da.
+
+### Changed tests
+
+Every test that changed or was deleted between 2739ac7e and 850c7489 was reviewed by reading, and no limit was loosened. The deleted ones went with their mechanisms: protocols before 6331c605's,
+replication with the node token, and cache entries without values. `ChangePacerTest` now limits idle round trips instead of slices, with the same numbers. `SimulatedRequests` leaves deleted entities out of both miss rates.
