@@ -305,7 +305,7 @@ At 120 ms on 7 cores:
 | --- | --- | --- |
 | 408 | A partition's two other leaves lost power just as the third began to move. It left 1.4 s later, and the partition was listed as missing for 17 s, in 1,509 responses. | A fault of the pool, whose controller learns of a crash after 10 s. It is a known issue. |
 | 505 | Of 6,000 HTTP requests of 3,000 candidates to a root on one core, 11 got scores late, 7 of them in the first second. The limit is 6. | A miss of promise 3 under overload. |
-| 509, versions | A zone was cut off when a canary by user started and was promoted. For 12 s after its return, its leaf still served the earlier stable version, which 17 results had over 30 s after the canary's start. | The version was named, and not withdrawn. The docs bound only rollbacks, and the check every change. Why the leaf was that slow is not known. |
+| 509, versions | A zone was cut off when a canary by user started and was promoted. For 12 s after its return, its leaf still served the earlier stable version, which 17 results had over 30 s after the canary's start. | The version was named, and not withdrawn. The docs bound only rollbacks, and the check every change. Two of the results were traced, and why the leaf was that slow is not known. |
 | 509, availability | A partition's only live leaf was in the zone that was cut off, whose root had no store. The Java client returned that root's 298 responses with `FETCH_FAILED`. | No root could answer completely, so the check lacks an excuse. It was left strict. |
 
 ### Earlier runs
@@ -316,8 +316,8 @@ All failed. None had a wrong score, a stale row, or a late or incomplete respons
 | --- | ---: | ---: | ---: | --- |
 | 2739ac7e | 1 | 22 | 23.1 | A canary by user was withdrawn for 3 responses when the publishers returned, which 70977857 fixed. 216 `NO_ABSENT_FEATURE`, which were the check's error. |
 | 50eac3be | 101 | 5 | 10.9 | `RECOVERY` in two schedules. 254 late answers in the overload. |
-| c06eb49d | 101 | 3 | 6.5 | `RECOVERY` in one. 295 and 234 late answers in two overloads, whose refusals took 295 ms at the median, of a deadline of 250. |
-| 0b63af7f | 201 | 15 | 16.6 | 364 late answers in the overload. |
+| c06eb49d | 101 | 3 | 6.5 | `RECOVERY` in one. 295 and 244 late answers in two overloads, whose refusals took 295 ms at the median, of a deadline of 250. |
+| 0b63af7f | 201 | 15 | 16.6 | 374 late answers in the overload. |
 | 3fc0ba1c | 301 | 9 | 13.5 | After c619d15f, 97 late answers in one overload, and 2 in another. This run had a partial resident set. |
 
 Two things in the check changed after a failure:
