@@ -2,9 +2,11 @@ package io.trimfan.root.replica;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.trimfan.balance.HedgePolicy;
@@ -55,6 +57,9 @@ public final class ClusterView {
 
     @GuardedBy("this")
     private final Set<String> servingPartitions = new HashSet<>();
+
+    @GuardedBy("this")
+    private final SetMultimap<String, WorkerContext> servedWorkersByPartition = HashMultimap.create();
 
     private volatile Consumer<DesiredState> leafStateListener = _ -> {};
     private volatile ClusterState registryState;
@@ -146,9 +151,12 @@ public final class ClusterView {
         listeners.forEach(Runnable::run);
     }
 
-    /** Records that a leaf of {@code partition} has announced a version. */
-    synchronized void recordServingPartition(String partition) {
-        if (servingPartitions.add(partition)) {
+    /** Records that a leaf of {@code partition} has announced a version to {@code worker}. */
+    synchronized void recordServingPartition(String partition, WorkerContext worker) {
+        servedWorkersByPartition.put(partition, worker);
+        // Any worker may get the next request, and each has its own connections.
+        if (servedWorkersByPartition.get(partition).size() == worker.workerCount()
+                && servingPartitions.add(partition)) {
             updateTopology();
         }
     }
@@ -158,6 +166,7 @@ public final class ClusterView {
     private void updateTopology() {
         Topology latest = records.getTopology();
         servingPartitions.retainAll(latest.modelByPartition().keySet());
+        servedWorkersByPartition.keySet().retainAll(latest.modelByPartition().keySet());
         Set<String> hidden = Sets.difference(registryState.deferredPartitions(), servingPartitions);
         topology = hidden.isEmpty()
                 ? latest

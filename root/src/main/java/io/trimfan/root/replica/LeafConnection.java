@@ -378,7 +378,7 @@ public final class LeafConnection implements LinkListener {
         context.view().replaceSignature(getSignature(announcement), latestSignature);
         announcement = replacement;
         if (replacement != null) {
-            context.view().recordServingPartition(identity.partition());
+            context.view().recordServingPartition(identity.partition(), context);
         }
 
         if (!established) {
