@@ -99,3 +99,11 @@ No Grafana package was available from Debian 12 or conda-forge, so the dashboard
 
 A late response could not be traced to the queue, the store, a leaf or the network. Every response therefore has a `server-timing` header, which needs no other program.
 Spans add the partitions and join the caller's trace, but need a collector, so they wait for `--otlp-endpoint`. Their CPU time at full size was not measured.
+
+## Heartbeats that miss periodic pauses
+
+`LiveStatusPageTest` pauses two leaves for 450 of every 500 ms. In one run, the idle root named only one of them for a whole minute. An idle connection sends a heartbeat 3 s after its last answer, which is a multiple of
+that period, so it can keep hitting the 50 ms in which the leaf runs. That is from reading the code, and was not reproduced.
+
+Varying the interval between 2.5 and 3 s **is not landed.** It changes the order of events in every simulation, and 7 of 372 tests then failed. Six were limits on goodput or refusals under overload, and one was an incomplete response during a
+rollback in one schedule of `RandomScheduleTest`. None was traced. So those tests pass with their own seeds, and do not show that their limits hold for every order of events.
